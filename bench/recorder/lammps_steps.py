@@ -12,7 +12,7 @@ and the tracer's processes run in few moments of it. So the cost is the sum of t
 
 `control` is the first part for an untraced run, at a traced one's moments. It should be near zero. `processor` is the
 time of all the tracer's threads, which the first part would be if every rank waited for all of it.
-It is also given by role, with the wake-ups in a second. The benchmark fails if the mean slowdown passes 1%.
+It is also given by role, with the wake-ups in a second. The benchmark fails if any round's slowdown passes 1%.
 """
 
 import argparse
@@ -156,8 +156,8 @@ def main() -> None:
                   f" control {missing_percent(plain, slices):+.2f}%,"
                   f" processor {np.diff(slices).sum() / run.seconds / 10:.2f}%", flush=True)
     print(f"untraced {plain.seconds:.1f} s; slowdown {interval(np.array(totals), '%')}, and {once_ms:.0f} ms once")
-    if np.mean(totals) > LIMIT_PERCENT:
-        raise SystemExit(f"that is over the limit of {LIMIT_PERCENT}%")
+    if max(totals) > LIMIT_PERCENT:
+        raise SystemExit(f"the worst, {max(totals):.2f}%, is over the limit of {LIMIT_PERCENT}%")
 
 
 if __name__ == "__main__":

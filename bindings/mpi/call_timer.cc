@@ -99,7 +99,7 @@ void CallTimer::list_places() const {
 }
 
 // The sites of one loop have numbers in a row, so the next one's entries lie beside the last one's.
-[[gnu::noinline]] LAGGARD_TIMES void CallTimer::warm_up_all(int64_t now) const {
+[[gnu::noinline]] LAGGARD_TIMES void CallTimer::warm_up_all() const {
   const auto& [timing, publishing, naming] = warmth.places;
   timing.fetch_pages();
   publishing.fetch_pages();
@@ -110,7 +110,6 @@ void CallTimer::list_places() const {
     warm_up(&meter_after_[site_], 1);
   }
   warm_up(&file_.visits[file_.visits_logged.load(kRelaxed) % paths::kVisits], 1);
-  if (piece_ == nullptr || now >= piece_->start.deadline_ticks) publishing.fetch_lines();
   if (site_ != kNoSite) sites_.warm_up_callers_near(site_);
 }
 

@@ -40,12 +40,12 @@ class CallTimer {
 
   [[gnu::always_inline]] void warm_up_if_cold(int64_t now) const {
     if (now - std::exchange(warmth.used_at, now) > kCoolingTicks) [[unlikely]]
-      warm_up_all(now);
+      warm_up_all();
   }
 
  private:
   void list_places() const;
-  void warm_up_all(int64_t now) const;
+  void warm_up_all() const;
   void start_spin();
   // Makes up the books, as if its polls had all come through here.
   void end_spin() {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "recorder/library/warm_up.h"
 
@@ -31,12 +32,13 @@ class Places {
 
   // The first line in each page, and then all others.
   [[gnu::always_inline]] void fetch_pages() const {
-    for (size_t span = 0; span < used_; ++span) fetch(spans_[span]);
+    for (const uintptr_t span : std::span(spans_.data(), used_)) fetch(span);
   }
   [[gnu::always_inline]] void fetch_lines() const {
-    for (size_t span = 0; span < used_; ++span) {
-      for (uintptr_t line = 1; line <= spans_[span] % kLineBytes; ++line)
-        fetch(spans_[span] + line * kLineBytes);
+    for (const uintptr_t span : std::span(spans_.data(), used_)) {
+      const uintptr_t last = span + span % kLineBytes * kLineBytes;
+#pragma GCC unroll 4
+      for (uintptr_t line = span + kLineBytes; line <= last; line += kLineBytes) fetch(line);
     }
   }
 

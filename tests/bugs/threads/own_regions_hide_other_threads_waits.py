@@ -4,43 +4,33 @@
 Trigger: in `exchange` and in the wait region `rest`, the main thread sleeps while another makes a collective. It
 makes no MPI call itself. CONTROL=1 makes them on the main thread.
 """
+from lib.communication_threads import THREAD
 from lib.programs import CONTROL, RECORDER, build, figures, mpirun, of_kind, run, seconds, show, verdict
 
 build(
-    r"""
+    THREAD + r"""
 #include <laggard/laggard.h>
-#include <mpi.h>
-#include <semaphore.h>
-static sem_t asked, answered;
-static int alone;
-static double in_call;
-static void call(void) { const double began = now(); MPI_Barrier(MPI_COMM_WORLD); in_call = now() - began; }
-static void* communicate(void* unused) {
-  for (int half = 0; half < 200; ++half) { sem_wait(&asked); call(); sem_post(&answered); }
-  return 0;
-}
-static double meet(int region) {
+static double meet_in(int region) {
   const double began = now();
   laggard_begin(region);
-  if (alone) call(); else sem_post(&asked), sem_wait(&answered);
+  meet();
   laggard_end(region);
   return now() - began;
 }
 int main(int c, char** v) {
-  int rank, level; pthread_t thread; double waited = 0, worked = 0;
-  alone = atoi(v[1]);
-  MPI_Init_thread(&c, &v, MPI_THREAD_MULTIPLE, &level); MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  double in_waits = 0, worked = 0;
+  start_mpi(MPI_THREAD_MULTIPLE);
   laggard_init(rank, 2);
   const int solve = laggard_region("solve", LAGGARD_WORK);
-  if (!alone) pthread_create(&thread, 0, communicate, 0);
+  if (!atoi(v[1])) start_thread(200);
   for (int half = 0; half < 200; ++half) {
     worked -= now(); laggard_begin(solve); burn(rank ? 0.04 : 0.01); laggard_end(solve); worked += now();
-    if (half % 2) waited += meet(laggard_region("rest", LAGGARD_WAIT));
-    else meet(laggard_region("exchange", LAGGARD_WORK)), waited += in_call;
+    if (half % 2) in_waits += meet_in(laggard_region("rest", LAGGARD_WAIT));
+    else meet_in(laggard_region("exchange", LAGGARD_WORK)), in_waits += in_call;
     if (half % 2) laggard_step();
   }
-  if (rank == 0) printf("= waited %f\n= worked %f\n", waited, worked);
-  if (!alone) pthread_join(thread, 0);
+  if (rank == 0) printf("= waited %f\n= worked %f\n", in_waits, worked);
+  join_thread();
   MPI_Finalize();
 }""",
     *RECORDER,

@@ -5,29 +5,22 @@ Trigger: the main thread computes, then sleeps while another thread makes the st
 computes for 400 ms more. Both ranks are saved with about the same work in that step.
 CONTROL=1 makes the collective on the main thread.
 """
+from lib.communication_threads import THREAD
 from lib.programs import CONTROL, LAGGARD, build, call, figures, mpirun, rows, run, verdict
 
 build(
-    r"""
-#include <mpi.h>
-#include <semaphore.h>
-static sem_t asked, answered;
-static void* communicate(void* unused) {
-  for (int step = 0; step < 150; ++step) { sem_wait(&asked); MPI_Barrier(MPI_COMM_WORLD); sem_post(&answered); }
-  return 0;
-}
+    THREAD + r"""
 int main(int c, char** v) {
-  int rank, level, alone = atoi(v[1]); pthread_t thread;
-  MPI_Init_thread(&c, &v, MPI_THREAD_MULTIPLE, &level); MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  if (!alone) pthread_create(&thread, 0, communicate, 0);
+  start_mpi(MPI_THREAD_MULTIPLE);
+  if (!atoi(v[1])) start_thread(150);
   for (int step = 0; step < 150; ++step) {
     const double began = now();
     burn(rank == 0 ? 0.04 : step == 100 ? 0.41 : 0.01);
     if (step == 100) printf("= work%d %f\n", rank, now() - began);
-    if (alone) MPI_Barrier(MPI_COMM_WORLD); else sem_post(&asked), sem_wait(&answered);
+    meet();
     MPI_Pcontrol(1);
   }
-  if (!alone) pthread_join(thread, 0);
+  join_thread();
   MPI_Finalize();
 }"""
 )
