@@ -113,7 +113,7 @@ void CallTimer::list_places() const {
   if (site_ != kNoSite) sites_.warm_up_callers_near(site_);
 }
 
-// Any other clock than the counter would itself take long to read.
+// Any other clock than the counter would itself take long to read, so then the call asks later.
 LAGGARD_TIMES void warm_up_for_call() {
 #ifdef __x86_64__
   if (warmth.counts_cycles)
@@ -126,7 +126,7 @@ LAGGARD_TIMES void warm_up_for_call() {
   sites_.warm_up_search(call.caller);
   auto [now, innermost] = laggard_now();
   if (now == 0) return;
-  warm_up_if_cold(now);
+  if (!warmth.counts_cycles) warm_up_if_cold(now);
   if (spin_.is_on()) [[unlikely]] {
     end_spin();
     innermost = laggard_now().innermost;
@@ -351,7 +351,7 @@ void CallTimer::open_work(int64_t now) {
 bool CallTimer::end_stretch(const paths::Registers& caller, int64_t least_ticks) {
   const auto [now, innermost] = laggard_now();
   if (now == 0 || !times_work_ || innermost >= 0 || now - changed_at_ < least_ticks) return false;
-  warm_up_if_cold(now);
+  if (!warmth.counts_cycles) warm_up_if_cold(now);
   within_ = kNoRegion;
   const uint16_t before = std::exchange(site_, sites_.find(caller, site_));
   book_gap(before, &caller, 0, now);

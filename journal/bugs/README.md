@@ -34,7 +34,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
-- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
@@ -71,6 +70,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
+- [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
@@ -643,6 +643,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [count_lists_shrink_after_ranks_end](count_lists_shrink_after_ranks_end.md): Count lists shrink after ranks end.
 - [count_moves_time_to_another_function](count_moves_time_to_another_function.md): Count moves time to another function.
 - [count_past_the_limit_reads_as_exact_zero](count_past_the_limit_reads_as_exact_zero.md): Count past the limit reads as exact zero.
+- [count_set_after_the_last_step_counts_once_more](count_set_after_the_last_step_counts_once_more.md): With summed steps, a count that was set after the last step counted once more.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
 - [cxx_templates_are_named_after_return_types](cxx_templates_are_named_after_return_types.md): C++ templates were named after their return types.
@@ -678,8 +679,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
 - [linked_profiler_moves_waits_to_another_caller](linked_profiler_moves_waits_to_another_caller.md): Behind a linked profiler, all waits of one call went to one caller.
 - [linked_program_loses_its_last_step_at_exit](linked_program_loses_its_last_step_at_exit.md): A program that links the MPI library and left by `_exit` in an exit handler lost its last step.
+- [loaded_recorder_ends_at_mpi_finalize](loaded_recorder_ends_at_mpi_finalize.md): A program that loads the recorder itself lost its regions after `MPI_Finalize`.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
+- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls was saved as waiting.
 - [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.

@@ -11,4 +11,4 @@ them. Hiding the wrappers of every late MPI [was tried](../../experiments/launch
 that loads MPI globally and looks its calls up lost its whole trace.
 
 **Test** `dlsym_finds_a_private_mpi.py`, which
-checks that a call which is found so works.
+checks that a call which is found so works. `tracer_changes_what_dlsym_finds.py` asks that none is found, and is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause** Only a sleep's end shows that it was no nap, and the ticks are saved before that.
 
-**Fix** It is open, and nothing was tried. The length that the sleep asks for could decide.
+**Fix** The wrapper reads how long the sleep is to last. One of over four times the loop's last nap is work until a poll follows, which is the rule that its end already applied.
 
-**Test** `tests/bugs/polls/long_sleep_after_polls_is_a_wait_in_ticks.py`, which is expected to fail.
+**Cost** If a poll does follow, the ticks that were saved meanwhile have it as work, like [a loop's first long rest](long_timed_wait_between_polls_is_work_in_ticks.md). Naps that only double are not affected.
+
+**Test** `tests/bugs/polls/long_sleep_after_polls_is_a_wait_in_ticks.py`, which failed before, and `PollingLoopTest.ASleepThatAsksForFarMoreThanTheLoopsNapsIsNoWaitFromItsStart`.

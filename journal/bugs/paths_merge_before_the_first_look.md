@@ -12,4 +12,4 @@ test's program lasts two seconds.
 process would break the 10 µs. The test's program now waits for the agent's first look, and its checks are unchanged.
 
 **Test** `tests/bugs/function_names/paths_merge_before_the_first_look.py`, which
-checks that the time stays with their caller, and that neither gets the other's.
+checks that the time stays with their caller, and that neither gets the other's. `late_agent_saves_functions_as_their_caller.py` asks for both names, and is expected to fail.

@@ -9,7 +9,11 @@ overloaded there.
 **Cause** The path file has marks for about 6 s. `ThreadWatch::read_marks` puts all older waiting into one slot, which
 `extend_regions` gives one region, or none.
 
-**Fix** It is open. After 6 s only the sum of the waiting is left, and no region. A longer list of marks would only move the limit, at 4 kB for each second and rank.
+**Fix** That waiting goes to all the regions that have a tenth of the waiting which is still marked. Each row's regions share it by their times, and all of it counts in their stated errors.
+The two regions now have 0.3 s of work.
+
+**Still open** A region that had such waits only in the unmarked time keeps them as exact work. A longer list of marks would only move the limit, at 4 kB for each second and rank.
 The process could add the waiting up by region, but not whether the recording thread slept then, which only the agent sees.
 
-**Test** `tests/bugs/threads/paused_agent_turns_waits_into_work.py`.
+**Test** `tests/bugs/threads/paused_agent_turns_waits_into_work.py`, which failed before, and `Translator.RegionsShareAWaitThatHasNoSlotsByTheirTimesInTheRow`.
+`paused_agent_misses_a_passing_regions_waits.py` shows what is left, and is expected to fail.

@@ -43,4 +43,4 @@ Three runs each of 37 s took turns on a virtual machine with 32 AMD EPYC cores. 
 
 In the run with 1.20% the host held the cores back three times as much as in the next two, and the stores alone took five times their usual time. It still passes the limit, so the bug stays open.
 
-**Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails above 1%.
+**Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails if any round passes 1%.
