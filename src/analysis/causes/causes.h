@@ -62,6 +62,8 @@ Causes find_slow_ranks(const Replay& replay);
 Causes find_plain_spells(const Replay& replay, std::span<const Cause> known);
 // In ticks, the delays of one rank that pass from neighbour to neighbour.
 Causes find_source_of_delays(const Replay& replay);
+// In ticks, such delays that are each another rank's.
+Causes find_stalls_that_pass_on(const Replay& replay);
 // In ticks far shorter than a step, an overloaded rank is ahead only at each step's end. If that is
 // about as often as ranks wait, this makes one overload of its stalls. All must have been put back.
 void join_lags_of_every_step(const Replay& replay, std::vector<Cause>& causes);

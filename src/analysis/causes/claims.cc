@@ -2,12 +2,14 @@
 // and regions than that bears out.
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
+#include "analysis/sample/rhythm.h"
 #include "analysis/sample/ticks.h"
 #include "query/parallel.h"
 
@@ -352,26 +354,67 @@ bool keep_to_running_ranks(const Replay& replay, Cause& cause) {
   return true;
 }
 
+// Each rank's mean excess over a quick peer, in those of the planes that it ran in.
+std::vector<double> excess_by_rank(const Replay& replay, std::span<const size_t> columns,
+                                   const Readings& planes, std::span<const uint32_t> ranks,
+                                   std::span<const uint32_t> peers) {
+  std::vector<double> sums_ns(ranks.size());
+  std::vector<double> steps(ranks.size());
+  for (const Reading& of : planes) {
+    const double peers_ns =
+        quantile(replay.seen().totals(of.plane, columns, peers), kYardstickQuantile);
+    const std::vector<float> line = replay.seen().totals(of.plane, columns, ranks);
+    for (size_t i = 0; i < ranks.size(); ++i) {
+      if (!replay.trace.presence().has(ranks[i], replay.steps()[of.plane])) continue;
+      sums_ns[i] += of.steps * (line[i] - peers_ns);
+      steps[i] += of.steps;
+    }
+  }
+  return mapped(indexes(ranks.size()),
+                [&](size_t i) { return steps[i] > 0 ? sums_ns[i] / steps[i] : 0; });
+}
+
 // The search prefers ranks that form a pattern, and can so take in one that is no slower at all.
 // Many peers may be slow for reasons of their own, so the yardstick is a quick one.
 void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& cause) {
   Finding& finding = cause.finding;
-  if (finding.ranks.size() > kFewestPlanes) return;
   const auto peers = thinned<uint32_t>(others_than(*cause.peers, finding.ranks), kFewRanks);
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
-  Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
-  for (Reading& of : few)
-    of.peers_ns = quantile(replay.seen().totals(of.plane, columns, peers), kYardstickQuantile);
-  const auto excess_ns = [&](uint32_t rank) {
-    Readings own = filtered(few, [&](const Reading& of) {
-      return replay.trace.presence().has(rank, replay.moment(of.plane).steps.first);
-    });
-    for (Reading& of : own) of.ns = replay.seen().totals(of.plane, columns, {&rank, 1})[0];
-    return excess_of(own);
-  };
-  const double least_ns = kLargeLoss * median(mapped(finding.ranks, excess_ns));
-  if (least_ns > 0)
-    std::erase_if(finding.ranks, [&](uint32_t rank) { return excess_ns(rank) < least_ns; });
+  const Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
+  const std::vector<double> own_ns = excess_by_rank(replay, columns, few, finding.ranks, peers);
+  const double usual_ns = median(own_ns);
+  double least_ns = kLargeLoss * usual_ns;
+  // Many ranks show their noise. One goes if that sets it apart from them, and not from the peers.
+  if (finding.ranks.size() > kFewestPlanes) {
+    const double peers_ns =
+        quantile(excess_by_rank(replay, columns, few, peers, peers), kYardstickQuantile);
+    const double noise_ns = spread(own_ns);
+    least_ns = std::min({std::midpoint(peers_ns, usual_ns),
+                         peers_ns + std::max(chance_deviations(peers.size()) * noise_ns,
+                                             kLargeLoss * (usual_ns - peers_ns)),
+                         usual_ns - std::sqrt(2 * std::log(own_ns.size())) * noise_ns});
+  }
+  if (usual_ns <= 0) return;
+  const auto kept = filtered(indexes(own_ns.size()), [&](size_t i) { return own_ns[i] >= least_ns; });
+  finding.ranks = mapped(kept, [&](size_t i) { return finding.ranks[i]; });
+}
+
+// If a set's spells in ticks have a rhythm, dates it by that, and leaves the readings inside them.
+bool keep_to_rhythm(const Replay& replay, Cause& cause, Readings& readings) {
+  Finding& finding = cause.finding;
+  if (finding.shape == Shape::kPeriodic || finding.shape == Shape::kDrift || cause.stalled_ns > 0)
+    return false;
+  const std::optional<Rhythm> rhythm = find_rhythm(
+      replay, columns_in(replay.trace, finding.column), thinned<uint32_t>(finding.ranks, kFewRanks),
+      thinned<uint32_t>(others_than(*cause.peers, finding.ranks), kFewRanks));
+  if (!rhythm) return false;
+  Readings inside = filtered(readings, [&](const Reading& of) {
+    return std::ranges::binary_search(rhythm->planes, of.plane);
+  });
+  if (inside.empty()) return false;
+  readings = std::move(inside);
+  replay.date({Shape::kPeriodic, rhythm->planes, rhythm->period}, finding);
+  return true;
 }
 
 // Who is compared with whom.
@@ -715,6 +758,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
     return false;
   Readings readings = planes_of(replay, cause);
   if (kind == Kind::kOverloaded) drop_ordinary_ranks(replay, readings, cause);
+  const bool has_rhythm = kind == Kind::kOverloaded && keep_to_rhythm(replay, cause, readings);
   std::optional<Claim> claim;
   if (kind == Kind::kOverloaded || kind == Kind::kSlowGroup || kind == Kind::kLastingDifferences ||
       kind == Kind::kSlowdown) {
@@ -727,7 +771,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
                                        : read(replay, *claim, readings);
     if (kind != Kind::kSlowdown) correct_by_sums(replay, *claim, finding.shape, readings);
   }
-  if (finding.shape == Shape::kPeriodic &&
+  if (finding.shape == Shape::kPeriodic && !has_rhythm &&
       (finding.period == 0 || !recurs(replay, finding, readings)))
     std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   if (claim && !compare(replay, *claim, readings, finding)) return false;

@@ -195,7 +195,7 @@ std::vector<Removal> take_one(Replay& replay, const Cause& cause, Reach reach, b
   // In a region that has hardly run otherwise, a stall would be its own low band.
   const bool of_all =
       finding.kind == Kind::kStalls
-          ? !finding.claim &&
+          ? !finding.claim && !cause.passes_on &&
                 (!finding.column || replay.planes_with(finding.column).size() > 2 * kStallSteps)
           : finding.kind >= Kind::kGrowsToRegrid && finding.kind != Kind::kUnevenBatches;
   // A set's words also take its own noise, so its fit is the better figure. But a tick cannot grow,

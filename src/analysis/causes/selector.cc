@@ -78,6 +78,7 @@ Selection select_causes(Replay& replay) {
   admit_all(find_idle_threads(replay));
   admit_all(find_slow_transfers(replay));
   admit_all(find_uneven_batches(replay));
+  admit_all(find_stalls_that_pass_on(replay));
   Causes fields;
   admit(replay, find_fields(replay, selection.regrids, false), fields);
 

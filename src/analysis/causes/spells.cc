@@ -1,6 +1,7 @@
 // Finds spells that one region shows plainly, though the noise of the others hides them in the
 // total.
 #include <algorithm>
+#include <set>
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
@@ -187,6 +188,30 @@ Causes find_source_of_delays(const Replay& replay) {
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   replay.measure(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     values[0] = std::min<float>(values[0], mean(replay.read(plane, column, found->others)));
+  });
+  return {cause};
+}
+
+Causes find_stalls_that_pass_on(const Replay& replay) {
+  const std::vector<PassedDelays> found = find_passed_stalls(replay);
+  if (found.empty()) return {};
+  std::set<uint32_t> ranks;
+  for (const PassedDelays& of : found) ranks.insert(of.rank);
+  const Peers& peers = replay.groups[0];
+  Cause cause = new_cause(replay, {.kind = Kind::kStalls, .ranks = {ranks.begin(), ranks.end()}},
+                          &peers, {peers.ranks},
+                          When{Shape::kScattered, flattened(mapped(found, &PassedDelays::planes))});
+  std::vector<double> by_column(replay.sample.columns());
+  for (const size_t column : replay.phases.pace_columns())
+    by_column[column] =
+        sum_of(found, [&](const PassedDelays& of) { return of.lead_in(replay, column); });
+  name_region(replay.trace, by_column, cause.finding);
+  cause.plain = cause.passes_on = true;
+  cause.excess_ns = cause.stalled_ns = sum_of(found, &PassedDelays::lead_ns);
+  cause.finding.excess_ns = median(mapped(found, &PassedDelays::lead_ns));
+  // Whoever works while the rest wait for a delay to reach them is part of its cost.
+  replay.measure(cause.removals[0], [](size_t, size_t, std::span<float> ns) {
+    std::ranges::fill(ns, static_cast<float>(mean(ns)));
   });
   return {cause};
 }

@@ -12,6 +12,8 @@ namespace {
 constexpr double kApart = 0.35;
 // A delay comes once in so many waits at most.
 constexpr double kWaitsBetween = 4;
+// A delay has died down once the slowest rank is under this share of a tick ahead of the mean.
+constexpr double kCalm = 0.12;
 
 // One rank has more work in all than the middle one, and no other has half as much more.
 std::optional<PassedDelays> source_among(const Replay& replay, const Peers& peers) {
@@ -69,6 +71,26 @@ bool lie_among_even_steps(const Replay& replay, std::span<const uint32_t> planes
           reach_of_steps(replay.series, weights) == 0);
 }
 
+// The one rank that worked through a stretch in which all others waited about equally long.
+std::optional<PassedDelays> source_in(const Replay& replay, const Peers& peers, RankRange planes) {
+  std::vector<float> totals_ns =
+      replay.sample.totals(planes.first, replay.phases.pace_columns(), peers.ranks, planes.count);
+  const auto most = std::ranges::max_element(totals_ns);
+  const double middle_ns = median(totals_ns);
+  const uint32_t rank = peers.ranks[most - totals_ns.begin()];
+  const PassedDelays source = {rank, *most - middle_ns, rank_list({planes}),
+                               thinned<uint32_t>(others_than(peers, {&rank, 1}), kFewRanks)};
+  totals_ns.erase(most);
+  const double tick_ns = replay.moment(planes.first).wall_ns;
+  if (source.lead_ns < 2 * std::max(tick_ns, largest(totals_ns) - middle_ns)) return std::nullopt;
+  return source;
+}
+
+bool can_pass_on(const Replay& replay) {
+  return replay.series.in_ticks() && replay.sample.whole() && replay.groups.size() == 1 &&
+         replay.groups[0].ranks.size() >= 3;
+}
+
 }  // namespace
 
 double PassedDelays::lead_in(const Replay& replay, Where where) const {
@@ -80,9 +102,7 @@ double PassedDelays::lead_in(const Replay& replay, Where where) const {
 
 std::optional<PassedDelays> find_passed_delays(const Replay& replay) {
   const Peers& peers = replay.groups[0];
-  if (!replay.series.in_ticks() || !replay.sample.whole() || replay.groups.size() > 1 ||
-      peers.ranks.size() < 3)
-    return std::nullopt;
+  if (!can_pass_on(replay)) return std::nullopt;
   std::optional<PassedDelays> found = source_among(replay, peers);
   if (!found) return std::nullopt;
   found->others = thinned<uint32_t>(others_than(peers, {&found->rank, 1}), kFewRanks);
@@ -92,6 +112,33 @@ std::optional<PassedDelays> find_passed_delays(const Replay& replay) {
   if (!kept_it || !pass_on(replay, peers, found->others, found->planes) ||
       !lie_among_even_steps(replay, found->planes))
     return std::nullopt;
+  return found;
+}
+
+std::vector<PassedDelays> find_passed_stalls(const Replay& replay) {
+  const Peers& peers = replay.groups[0];
+  if (!can_pass_on(replay) || replay.is_summed()) return {};
+  const std::vector<double> uneven_ns = replay.by_plane([&](size_t of) {
+    const std::vector<float> line = replay.read(of, {}, peers.ranks);
+    return replay.weights()[of] * (largest(line) - mean(line));
+  });
+  const std::vector<double> lasting_ns = despiked(uneven_ns, 1);
+  std::vector<PassedDelays> found;
+  for (const RankRange planes : query::ranges_of(filtered(replay.all_planes(), [&](size_t of) {
+         return lasting_ns[of] > kCalm * replay.moment(of).wall_ns;
+       }))) {
+    if (std::optional<PassedDelays> source = source_in(replay, peers, planes))
+      found.push_back(std::move(*source));
+  }
+  const auto planes = flattened(mapped(found, &PassedDelays::planes));
+  const auto is_another = [&](const PassedDelays& of) { return of.rank != found[0].rank; };
+  // Under barriers, the others would all wait in the ticks that the stall itself fills.
+  const double then_ns = sum_of(planes, [&](size_t of) { return replay.moment(of).wall_ns; });
+  if (std::ranges::none_of(found, is_another) ||
+      sum(pick(uneven_ns, planes)) < kNearlyAlways * sum(uneven_ns) ||
+      kNearlyAlways * then_ns < sum_of(found, &PassedDelays::lead_ns) ||
+      !lie_among_even_steps(replay, planes))
+    return {};
   return found;
 }
 

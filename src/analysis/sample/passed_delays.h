@@ -18,4 +18,9 @@ struct PassedDelays {
 
 std::optional<PassedDelays> find_passed_delays(const Replay& replay);
 
+// Stalls of several ranks, each of which passes through the others and dies down before the next.
+// There is one for each stall, whose lead is that of its own planes. Empty unless they make most of
+// the imbalance.
+std::vector<PassedDelays> find_passed_stalls(const Replay& replay);
+
 }  // namespace laggard::analysis

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "analysis/stalls/stragglers.h"
+#include "model/quantile.h"
 #include "model/sequences.h"
 #include "query/parallel.h"
 
@@ -24,8 +25,10 @@ constexpr size_t kLeastSpaced = 3;
 constexpr size_t kLeastSampled = 8;
 // So many equal intervals are a period wherever they lie. Fewer must span most of the run.
 constexpr size_t kSureIntervals = 6;
-// An episode with over so many times the excess of those beside it is no part of their series.
-constexpr int64_t kOutlierOfSeries = 3;
+// An episode with over so many times the excess of those beside it is no part of their series. In
+// a steady series it takes less: the second number of times as much as neighbours usually differ.
+constexpr double kOutlierOfSeries = 3;
+constexpr double kOutlierOfSpread = 10;
 
 using Members = boost::container::small_vector<const Spell*, 2>;
 
@@ -193,11 +196,18 @@ void mark_period(std::span<Draft*> series, StepRange searched) {
   if (period == 0 || count < 2 || !spans || 2 * count < steps.size() - 1) return;
   // One that takes far longer than those beside it is a stall, or part of a series of its own.
   std::vector<Draft*> larger;
+  const auto differences = mapped(indexes(1, series.size()), [&](size_t i) {
+    const auto [less_ns, more_ns] =
+        std::minmax({series[i - 1]->excess_ns(), series[i]->excess_ns()});
+    return static_cast<double>(more_ns - less_ns) / std::max<double>(less_ns, 1);
+  });
+  const double most_ratio = std::clamp(1 + kOutlierOfSpread * quantile(differences, 0.5),
+                                       kLikeness, kOutlierOfSeries);
   for (size_t i = 0; i < series.size(); ++i) {
     Draft* draft = series[i];
     const int64_t beside_ns = std::max(series[i > 0 ? i - 1 : 1]->excess_ns(),
                                        series[i + 1 < series.size() ? i + 1 : i - 1]->excess_ns());
-    if (draft->excess_ns() > kOutlierOfSeries * std::max<int64_t>(beside_ns, 0)) {
+    if (draft->excess_ns() > most_ratio * std::max<double>(beside_ns, 0)) {
       larger.push_back(draft);
       continue;
     }

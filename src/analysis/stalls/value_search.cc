@@ -31,6 +31,8 @@ constexpr uint32_t kFirstFormatThatKnowsLoad = 4;
 constexpr size_t kSoonSteps = 5;
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
+// And over one in so many must have been spared, to show how long it was without a stall.
+constexpr size_t kRanksPerSpared = 10;
 
 // One group's levels in one chapter.
 class GroupSearch {
@@ -51,6 +53,9 @@ class GroupSearch {
     for (const Excursion& excursion : find_excursions(true)) {
       if (excursion.planes.count > kBriefSteps) add_spells(excursion, true, spells);
     }
+    append(spells, flattened(query::parallel_map(levels_.columns.size(), [&](size_t column) {
+             return crowds_in_slow_steps(column);
+           })));
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
           std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
@@ -95,6 +100,49 @@ class GroupSearch {
         },
         [&](size_t, const ExcursionFinder& finder) { all.take_from(finder); });
     return std::move(all).finish();
+  }
+
+  // The finder holds a rank against the middle one, so it takes a stall of most ranks in a step
+  // that is slow for all for that step's own length. Such a step must be the only one of its kind.
+  std::vector<Spell> crowds_in_slow_steps(size_t column) const {
+    if (levels_.columns[column].empty() || levels_.grouped ||
+        levels_.ranks.size() < kRanksOfCommon || planes_.size() <= 2 * kSideSteps)
+      return {};
+    const auto sums_ns =
+        mapped(indexes(planes_.size()), [&](size_t of) { return sum_ns(column, of); });
+    const size_t plane = std::ranges::max_element(sums_ns) - sums_ns.begin();
+    const auto is_like = [&](double ns) { return kSevereRatio * ns > sums_ns[plane]; };
+    const std::optional<double> tolerance_ns = planes_[plane].tolerance_ns(column);
+    if (plane == 0 || plane + 1 == planes_.size() || !steps_.contains(planes_[plane].step) ||
+        !tolerance_ns || std::ranges::count_if(sums_ns, is_like) > 1)
+      return {};
+    // Each rank's time there, and how many times its time in the steps beside it that is.
+    std::vector<Spell> all;
+    for (size_t place = 0; const uint32_t rank : levels_.ranks) {
+      const auto own_ns = [&](size_t of) { return std::llround(levels_.ns(column, of, place)); };
+      const auto exact_ns = planes_[plane].exact_ns(column, rank);
+      all.push_back({{planes_[plane].step, 1},
+                     rank,
+                     static_cast<uint32_t>(column),
+                     exact_ns.value_or(own_ns(plane)),
+                     std::max(own_ns(plane - 1), own_ns(plane + 1)),
+                     0,
+                     exact_ns.has_value()});
+      ++place;
+    }
+    if (std::ranges::any_of(all, [](const Spell& of) { return of.usual_ns == 0; })) return {};
+    std::ranges::sort(all, {}, &Spell::ratio);
+    const auto crowd = std::ranges::adjacent_find(all, [](const Spell& a, const Spell& b) {
+      return b.ratio() >= kDecodedSevereRatio * a.ratio();
+    });
+    const size_t spared = crowd - all.begin() + 1;
+    if (2 * spared > all.size() || spared < all.size() / kRanksPerSpared + 1) return {};
+    const double common = all[spared / 2].ratio();
+    if (common < kLikeness || all[spared - 1].ratio() > kLikeness * all[0].ratio()) return {};
+    all.erase(all.begin(), crowd + 1);
+    for (Spell& spell : all) spell.usual_ns = std::llround(common * spell.usual_ns);
+    std::erase_if(all, [&](const Spell& of) { return *tolerance_ns > kMostErrorShare * of.ns; });
+    return all;
   }
 
   // One for each run of steps without a gap.

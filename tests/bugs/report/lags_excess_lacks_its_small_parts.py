@@ -11,5 +11,5 @@ work = even_work(np.random.default_rng(1), 300, 64, [100] * 5)
 work[150, 7] += [340, 0, 0, 0, 0] if CONTROL else [100, 60, 60, 60, 60]
 trace = trace_of(work)
 show("stragglers", trace)
-excess = sum(of["ns"] - of["usual_ns"] for of in stragglers(trace) if of["ranks"] == [7]) / 1e6
+excess = sum(of["excess_ns"] for of in stragglers(trace) if of["ranks"] == [7]) / 1e6
 verdict(abs(excess - 340) > 34, "an excess of 340 ms", f"{excess:.0f} ms")
