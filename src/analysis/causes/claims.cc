@@ -402,7 +402,7 @@ void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& ca
 // If a set's spells in ticks have a rhythm, dates it by that, and leaves the readings inside them.
 bool keep_to_rhythm(const Replay& replay, Cause& cause, Readings& readings) {
   Finding& finding = cause.finding;
-  if (finding.shape == Shape::kPeriodic || finding.shape == Shape::kDrift || cause.stalled_ns > 0)
+  if (finding.shape == Shape::kDrift || cause.stalled_ns > 0)
     return false;
   const std::optional<Rhythm> rhythm = find_rhythm(
       replay, columns_in(replay.trace, finding.column), thinned<uint32_t>(finding.ranks, kFewRanks),

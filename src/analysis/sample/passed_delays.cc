@@ -73,8 +73,13 @@ bool lie_among_even_steps(const Replay& replay, std::span<const uint32_t> planes
 
 // The one rank that worked through a stretch in which all others waited about equally long.
 std::optional<PassedDelays> source_in(const Replay& replay, const Peers& peers, RankRange planes) {
-  std::vector<float> totals_ns =
-      replay.sample.totals(planes.first, replay.phases.pace_columns(), peers.ranks, planes.count);
+  std::vector<float> totals_ns(peers.ranks.size());
+  for (const size_t plane : indexes(planes.first, planes.end())) {
+    for (size_t i = 0; const float ns : replay.read(plane, {}, peers.ranks)) {
+      if (replay.trace.presence().has(peers.ranks[i], replay.steps()[plane])) totals_ns[i] += ns;
+      ++i;
+    }
+  }
   const auto most = std::ranges::max_element(totals_ns);
   const double middle_ns = median(totals_ns);
   const uint32_t rank = peers.ranks[most - totals_ns.begin()];
@@ -135,7 +140,7 @@ std::vector<PassedDelays> find_passed_stalls(const Replay& replay) {
   // Under barriers, the others would all wait in the ticks that the stall itself fills.
   const double then_ns = sum_of(planes, [&](size_t of) { return replay.moment(of).wall_ns; });
   if (std::ranges::none_of(found, is_another) ||
-      sum(pick(uneven_ns, planes)) < kNearlyAlways * sum(uneven_ns) ||
+      2 * sum(pick(uneven_ns, planes)) < sum(uneven_ns) ||
       kNearlyAlways * then_ns < sum_of(found, &PassedDelays::lead_ns) ||
       !lie_among_even_steps(replay, planes))
     return {};

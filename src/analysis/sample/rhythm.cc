@@ -9,6 +9,8 @@ namespace laggard::analysis {
 namespace {
 
 constexpr size_t kFewestSpells = 4;
+// A lead comes and goes within a step, so each tick is averaged with so many on either side.
+constexpr size_t kReach = 2;
 // A spell begins and ends within this share of its length of where the rhythm has it.
 constexpr double kMostOffBeat = 0.35;
 // Between the spells, the ranks have under this share of their lead.
@@ -24,11 +26,14 @@ std::optional<Rhythm> find_rhythm(const Replay& replay, std::span<const size_t> 
   if (!replay.series.in_ticks() || !replay.sample.whole() || replay.is_summed() || peers.empty())
     return std::nullopt;
   const std::vector<double> leads = replay.by_plane([&](size_t of) {
-    return (mean(replay.seen().totals(of, columns, ranks)) -
-            median(replay.seen().totals(of, columns, peers))) /
+    return (mean(replay.recorded.totals(of, columns, ranks)) -
+            median(replay.recorded.totals(of, columns, peers))) /
            std::max(replay.moment(of).wall_ns, 1.0);
   });
-  const std::vector<double> calm = despiked(leads, 2);
+  const auto calm = mapped(indexes(leads.size()), [&](size_t i) {
+    const size_t first = i - std::min(i, kReach);
+    return mean(std::span(leads).subspan(first, std::min(i + kReach + 1, leads.size()) - first));
+  });
   Rhythm found = {filtered(replay.all_planes(),
                            [&, split = best_split(calm)](uint32_t of) { return calm[of] > split; })};
   const std::vector<RankRange> spells = query::ranges_of(found.planes);
