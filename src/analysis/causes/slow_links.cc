@@ -20,10 +20,17 @@ Causes find_slow_transfers(const Replay& replay) {
         [&](size_t plane) { return median(replay.read(plane, wait, ranks)) / step_ns; });
     // Transfers that are slow now on one rank and now on another are stalls.
     if (2 * dot(common, replay.weights()) * step_ns < usual_ns) continue;
-    const When when =
-        fit_course(replay, common,
-                   white_noise(common.size(), std::max(jitter(common), kLeastSaving / 2)), true)
-            .when;
+    const auto course_of = [&](const std::vector<double>& series) {
+      const auto noise = white_noise(series.size(), std::max(jitter(series), kLeastSaving / 2));
+      return fit_course(replay, series, noise, true).when;
+    };
+    When when = course_of(common);
+    // Widened windows keep no single step of a wait, so a rhythm in it is that of the work.
+    if (replay.is_summed() && when.shape == Shape::kPeriodic && when.period <= kMostCauses) {
+      when = course_of(mapped(indexes(common.size()), [&](size_t i) {
+        const size_t first = std::min<size_t>(i, common.size() - when.period);
+        return mean(std::span(common).subspan(first, when.period)); }));
+    }
     const auto peers = std::ranges::find_if(
         replay.groups, [&](const Peers& of) { return std::ranges::includes(of.ranks, ranks); });
     if (when.members.empty() || peers == replay.groups.end()) continue;

@@ -93,8 +93,15 @@ std::vector<double> hung_after_steps_ns(const Report& report) {
 std::string waiting_text(const Report& report) {
   const Series& series = report.series;
   const std::vector<double> hung_ns = hung_after_steps_ns(report);
+  // The series' means are over the ranks that still ran, and the account's shares over all.
+  std::vector<double> means_ns = mapped(series.regions, &Load::mean_ns);
+  for (const size_t i : indexes(series.moments.size())) {
+    const double gone = 1 - series.moments[i].running_ranks / report.rank_count;
+    for (size_t column = 0; gone > 0 && column < means_ns.size(); ++column)
+      means_ns[column] -= gone * series.load_of(i, column).mean_ns;
+  }
   const auto mean_ns = [&](size_t column) {
-    return series.regions[column].mean_ns + hung_ns[column] / report.clock_share;
+    return means_ns[column] + hung_ns[column] / report.clock_share;
   };
   auto waits = filtered(indexes(series.regions.size()),
                         [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });

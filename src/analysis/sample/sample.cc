@@ -74,6 +74,14 @@ Sample::Sample(const Sample& original)
   share(original, {0, planes()});
 }
 
+void Sample::replace(size_t plane, size_t other) {
+  for (size_t column = 0; column < columns_; ++column) {
+    Line& line = lines_[other * columns_ + column];
+    line.is_own = false;
+    lines_[plane * columns_ + column] = line;
+  }
+}
+
 Sample::Sample(const Sample& whole, const Series& series, Range<size_t> moments)
     : ranks_(whole.ranks_), columns_(whole.columns_) {
   const std::vector<uint32_t>& all = whole.choice_.moments;

@@ -46,6 +46,8 @@ class Sample {
     return {lines_[plane * columns_ + column].values.get(), ranks_};
   }
   std::span<float> edit(size_t plane, size_t column);
+  // Gives a plane the values and errors of another.
+  void replace(size_t plane, size_t other);
   // The most by which decoding can have changed a value of that line, on average over its window.
   float error_ns(size_t plane, size_t column) const {
     return lines_[plane * columns_ + column].error_ns;

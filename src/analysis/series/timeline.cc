@@ -85,7 +85,10 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
 }
 
 std::optional<Change> find_change(const Series& series) {
-  const std::vector<Moment>& moments = series.moments;
+  // Once nobody works any more, there is no balance to speak of.
+  std::span<const Moment> moments = series.moments;
+  while (!moments.empty() && moments.back().work.max_ns == 0)
+    moments = moments.first(moments.size() - 1);
   if (moments.size() < 2 * kLeastMoments) return std::nullopt;
   const std::vector<double> raw =
       mapped(moments, [&](const Moment& of) { return over_mean(series, of); });
@@ -96,10 +99,10 @@ std::optional<Change> find_change(const Series& series) {
   const auto part = falls ? Range<size_t>{stretch.count, moments.size() - stretch.count} : stretch;
 
   // Windows that are twice as wide may hide twice as much of an imbalance that moves.
-  const double steps = sum_of(std::span(moments).subspan(part.first, part.count),
-                              [](const Moment& of) { return of.steps.count; });
+  const auto steps_of = [](const Moment& of) { return of.steps.count; };
+  const double steps = sum_of(moments.subspan(part.first, part.count), steps_of);
   const double widening =
-      steps / part.count / ((series.saved_steps - steps) / (moments.size() - part.count));
+      steps / part.count / ((sum_of(moments, steps_of) - steps) / (moments.size() - part.count));
   const double least_factor = kLeastFactor * std::max(falls ? widening : 1 / widening, 1.0);
   const double most = 2 * std::ranges::max(values);
   const auto measure = [&](bool with_spikes) -> std::optional<Change> {

@@ -33,6 +33,9 @@ constexpr size_t kSoonSteps = 5;
 constexpr size_t kRanksOfCommon = 16;
 // And over one in so many must have been spared, to show how long it was without a stall.
 constexpr size_t kRanksPerSpared = 10;
+// Load is borne by many if by one rank in so many, and moves on by up to so many ranks at a time.
+constexpr int kRanksPerBearer = 6;
+constexpr size_t kNextDoor = 2;
 
 // One group's levels in one chapter.
 class GroupSearch {
@@ -48,6 +51,7 @@ class GroupSearch {
                       [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
 
   void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
+    const auto first = std::ssize(spells);
     for (const Excursion& excursion : find_excursions(false)) add_spells(excursion, false, spells);
     // Hiccups, of its own rank or of all, must not blur a long stall's edges or pass for its end.
     for (const Excursion& excursion : find_excursions(true)) {
@@ -61,6 +65,9 @@ class GroupSearch {
           std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
         spells.push_back(spell);
     }
+    spells.erase(std::remove_if(spells.begin() + first, spells.end(),
+                                [&](const Spell& of) { return is_edge_of_seldom_load(of); }),
+                 spells.end());
   }
 
  private:
@@ -186,6 +193,41 @@ class GroupSearch {
     const auto [less, more] = std::minmax({spell.ratio(), spell.ns * others / (others_ns + 1)});
     return less >= kLikeness && more >= kSevereRatio &&
            (planes.size() > kBriefSteps || spell.ratio() >= kRatioBeyondNoise);
+  }
+
+  // In a region that skips steps, load may pass over a rank in one or two of its runs. It is then
+  // next door in the run before or after, and many ranks bear as much in both.
+  bool is_edge_of_seldom_load(const Spell& spell) const {
+    const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
+    const Range<size_t> own = planes_of(spell);
+    const auto near = filtered(indexes(own.first - std::min<size_t>(own.first, kReachOfShortSteps),
+                                       std::min(own.end() + kReachOfShortSteps, planes_.size())),
+                               ran);
+    if (near.size() < kSideSteps || 3 * near.size() > 2 * (near.back() - near[0])) return false;
+    const auto first = std::ranges::lower_bound(near, own.first);
+    const auto end = std::ranges::lower_bound(near, own.end());
+    if (first == end) return false;
+    const double ns = 1.0 * spell.ns / (end - first);
+    const double rise_ns = 1.0 * (spell.ns - spell.usual_ns) / (end - first);
+    std::vector<size_t> sides(first - (first == near.begin() ? 0 : 1), first);
+    if (end != near.end()) sides.push_back(*end);
+    const size_t ranks = levels_.ranks.size();
+    const auto is_next_door = [&](size_t plane) {
+      const size_t place = levels_.place_of(spell.rank);
+      return std::ranges::any_of(
+          indexes(place - std::min(place, kNextDoor), std::min(place + kNextDoor + 1, ranks)),
+          [&](size_t other) {
+            const auto ns_in = [&](size_t of) { return levels_.ns(spell.column, of, other); };
+            return other != place &&
+                   2 * (ns_in(plane) - std::ranges::min(mapped(near, ns_in))) > rise_ns;
+          });
+    };
+    const auto is_borne = [&](size_t plane) {
+      return kRanksPerBearer * std::ranges::count_if(indexes(ranks), [&](size_t of) {
+               return kLikeness * levels_.ns(spell.column, plane, of) >= ns;
+             }) >= std::ssize(levels_.ranks);
+    };
+    return std::ranges::any_of(sides, is_next_door) && std::ranges::all_of(sides, is_borne);
   }
 
   bool is_load(const Spell& spell) {

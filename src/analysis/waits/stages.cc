@@ -228,6 +228,15 @@ class Finder {
     return sum_in(lines, columns);
   }
 
+  // Pipelines that differ in speed make a ladder too, which the wait that joins them takes up
+  // exactly. Stages stay apart until the step's last wait.
+  bool is_levelled_by_joining(const Ladder& ladder, size_t waits) const {
+    if (waits + 1 >= roles_.slack.size()) return false;
+    const Line ends = by_stage(ladder.pipeline, heads_of(ladder.pipeline, sample_.ranks()),
+                               ends_after(means_, roles_.slack.size() - 1));
+    return largest(ends) - std::ranges::min(ends) < kLargeLoss * ladder.ns;
+  }
+
   // Every second rung is a ladder too, and so are those of other pipelines, further apart. One
   // with more stages than there are is rough, since some of its ranks share a stage.
   std::vector<Ladder> find_ladders(size_t waits) const {
@@ -238,7 +247,8 @@ class Finder {
       // A single row of ranks may as well be the queue at a lock.
       if (stages > kMostStages || stages == sample_.ranks()) continue;
       const Ladder ladder = ladder_of({stages, stride}, ends);
-      if (ladder.ns > kLeastExcess * step_ns_ && shortest_ns > kLeastFilling * ladder.ns)
+      if (ladder.ns > kLeastExcess * step_ns_ && !is_levelled_by_joining(ladder, waits) &&
+          shortest_ns > kLeastFilling * ladder.ns)
         all.push_back(ladder);
     }
     std::vector<Ladder> even = filtered(all, [&](const Ladder& of) {

@@ -7,6 +7,7 @@
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
+#include "analysis/sample/calm.h"
 #include "analysis/sample/ticks.h"
 #include "analysis/waits/links.h"
 #include "analysis/waits/order.h"
@@ -397,14 +398,13 @@ Waits learn_from_steps(const Input& input, const Phases& roles) {
   return is_settled ? waits : follow(input, roles);
 }
 
-Waits learn(const Input& input) {
+Waits learn(const Input& input, bool may_follow) {
   const Series& series = input.series;
   const Peers& largest_group =
       *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
   const Phases roles = find_roles(input.trace, series, input.sample, largest_group);
-  // A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
-  const bool can_follow = series.source != WallSource::kSupposed && !roles.slack.empty() &&
-                          !was_any_stopped(input.trace, series);
+  const bool can_follow =
+      may_follow && series.source != WallSource::kSupposed && !roles.slack.empty();
   if (can_follow && !series.in_ticks()) return learn_from_steps(input, roles);
   std::optional<WaitModel> by_wait;
   bool are_missed = false;
@@ -424,10 +424,25 @@ Waits learn(const Input& input) {
           .by_wait = std::move(by_wait)};
 }
 
+// A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
+Waits learn_beside_stops(const Input& input) {
+  const std::optional<Calm> calm = without_stops(input);
+  if (!calm) return learn(input, false);
+  Waits waits = learn({input.trace, calm->series, calm->sample, input.groups}, true);
+  // Those of a stand-in cannot have been longer than the wait that they are put in.
+  for (SlowTransfers& slow : waits.transfers) {
+    const std::span<const float> line = input.sample.line(slow.plane, slow.column);
+    for (size_t i = 0; i < slow.ranks.size(); ++i)
+      slow.ns[i] = std::min(slow.ns[i], line[slow.ranks[i]]);
+  }
+  return waits;
+}
+
 }  // namespace
 
 Waits learn_waits(const Input& input) {
-  Waits waits = learn(input);
+  Waits waits =
+      was_any_stopped(input.trace, input.series) ? learn_beside_stops(input) : learn(input, true);
   cut_phases(waits);
   return waits;
 }
