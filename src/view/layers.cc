@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "model/sequences.h"
 #include "query/means.h"
 #include "query/step_shares.h"
 
@@ -13,6 +15,8 @@ namespace {
 // noise, and the worst value in a cell would be that noise. Above it, the count's error moves that
 // time by under a third, so a rank that is twice as slow still lies above every sound one.
 constexpr float kLeastCountInErrors = 3;
+// A step ends anywhere in its tick, which moves the time of so many by an eighth at most.
+constexpr size_t kLeastTicks = 8;
 
 // The columns that add up to a series.
 std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
@@ -71,6 +75,38 @@ Plane plane_of_count(const query::BlockReader& reader, uint32_t tile, RankRange 
   return plane;
 }
 
+// A tick has the count of the steps that ended in it, but the time of whatever ran. The two belong
+// together only over a stretch from the end of one counted tick to that of a far later one. Gives
+// each tick the sums of its stretch, and no count to a tick that is in none.
+void add_up_stretches(std::span<double> times_ns, Plane& plane) {
+  const size_t ranks = plane.ranks.count;
+  for (size_t rank = 0; rank < ranks; ++rank) {
+    std::vector<size_t> ends;  // Places in the plane.
+    for (size_t i = rank; i < plane.ns.size(); i += ranks) {
+      if (!(plane.ns[i] > plane.errors[i])) continue;
+      // The last stretch grows until another can begin.
+      if (ends.size() > 1 && ends.back() - ends.end()[-2] < kLeastTicks * ranks) ends.pop_back();
+      ends.push_back(i);
+    }
+    if (ends.size() > 1 && ends.back() - ends.end()[-2] < kLeastTicks * ranks)
+      ends.erase(ends.size() > 2 ? ends.end() - 2 : ends.begin());
+    for (size_t i = rank; i < plane.ns.size(); i += ranks) {
+      if (ends.size() < 2 || i <= ends.front() || i > ends.back()) plane.ns[i] = NAN;
+    }
+    for (size_t stretch = 1; stretch < ends.size(); ++stretch) {
+      const auto ticks = boost::irange(ends[stretch - 1] + ranks, ends[stretch] + 1, ranks);
+      const auto add_up = [&](auto& values) {
+        const double all = std::accumulate(ticks.begin(), ticks.end(), 0.0,
+                                           [&](double sum, size_t i) { return sum + values[i]; });
+        for (const size_t i : ticks) values[i] = all;
+      };
+      add_up(times_ns);
+      add_up(plane.ns);
+      add_up(plane.errors);
+    }
+  }
+}
+
 // Replaces each count in the plane with the time for one unit of it.
 void divide_times_by_count(const query::BlockReader& reader, uint32_t tile,
                            const query::TileSelection& part, bool times_are_exact, Plane& plane) {
@@ -80,10 +116,12 @@ void divide_times_by_count(const query::BlockReader& reader, uint32_t tile,
     for (size_t i = 0; i < ns.size(); ++i)
       step_ns[window * ns.size() + i] += static_cast<double>(ns[i]) / steps;
   });
+  const bool in_ticks = reader.block().cut() == query::Cut::kClock;
+  if (in_ticks) add_up_stretches(step_ns, plane);
   for (size_t i = 0; i < step_ns.size(); ++i) {
     const bool is_known = plane.ns[i] > kLeastCountInErrors * plane.errors[i];
     plane.ns[i] = is_known ? static_cast<float>(step_ns[i] / plane.ns[i]) : NAN;
-    plane.errors[i] = times_are_exact && plane.errors[i] == 0 ? 0 : kUnbounded;
+    plane.errors[i] = times_are_exact && !in_ticks && plane.errors[i] == 0 ? 0 : kUnbounded;
   }
 }
 

@@ -17,6 +17,8 @@ using Json = nlohmann::ordered_json;
 constexpr double kLeastWork = 0.05;
 // With a larger share of error, a quotient is only a bound.
 constexpr double kMostError = 0.25;
+// A region is regular if it runs in this share of the steps.
+constexpr double kLeastShareOfSteps = 0.1;
 
 Json cost_json(const query::Trace& trace, std::string_view name, const Cost& cost) {
   Json each = Json::object();
@@ -78,6 +80,16 @@ std::span<const size_t> counted_planes(const CountSample& counts, const Peers& p
   return all.first(end);
 }
 
+// A region that runs only now and then, as input and output do, says nothing of a rank's speed.
+std::vector<size_t> regular_columns(const Series& series, const std::vector<size_t>& columns) {
+  const auto regular = filtered(columns, [&](size_t column) {
+    const auto runs = [&](size_t moment) { return series.load_of(moment, column).max_ns > 0; };
+    return std::ranges::count_if(indexes(series.moments.size()), runs) >=
+           kLeastShareOfSteps * series.moments.size();
+  });
+  return regular.empty() ? columns : regular;
+}
+
 // Of the peers whose speed shows. Each goes by the planes in which it ran.
 std::map<uint32_t, double> speeds_of(const CountSample& counts, const Cost& cost,
                                      std::span<const size_t> columns, const Peers& peers) {
@@ -128,7 +140,9 @@ std::string costs_as_json(const query::Trace& trace, const query::Selection& sel
     group["regions"] = mapped(
         columns, [&](size_t of) { return cost_json(trace, trace.regions()[of].name, costs[of]); });
     group["ranks"] = ranks;
-    const std::map<uint32_t, double> speeds = speeds_of(counts, total, columns, peers);
+    const std::vector<size_t> regular = regular_columns(series, columns);
+    const std::map<uint32_t, double> speeds =
+        speeds_of(counts, cost_of(costs, regular), regular, peers);
     group["speeds"] = mapped(ranks, [&](uint32_t of) {
       return speeds.contains(of) ? std::max(std::round(1000 * speeds.at(of)), 1.0) / 1000 : 1;
     });

@@ -32,7 +32,9 @@ class Judge {
         transfers_(transfers),
         findings_(findings),
         costs_(fit_costs(counts, peers)),
-        unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {}
+        unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {
+    allow_for_balanced_hosts(counts, peers, costs_);
+  }
 
   void explain_findings() {
     for (Finding& finding : findings_) {

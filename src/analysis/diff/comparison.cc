@@ -22,6 +22,8 @@ constexpr double kMostNoise = 0.18;
 constexpr double kStandardErrors = 3;
 // Neighbouring steps are alike, so noise is also judged from this many long parts of each run.
 constexpr size_t kParts = 16;
+// Parts alternate if neighbours differ so many times as much as those that are two apart.
+constexpr double kLeastRhythm = 3;
 // A spike stands above the steps within so many of it.
 constexpr size_t kSpikeReach = 3;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
@@ -49,7 +51,7 @@ std::vector<double> work_of_spans(const RunProfile& run, WallSource source, size
   return work_ns;
 }
 
-// The median step in each of `parts` equal numbers of rows, which a program's own rare long steps
+// The middle steps' mean in each of `parts` equal numbers of rows, which a program's own rare long steps
 // do not move.
 std::vector<double> times_of_parts(const RunProfile& run, WallSource source, size_t parts) {
   if (!run.counts_steps) return work_of_spans(run, source, parts);
@@ -59,18 +61,21 @@ std::vector<double> times_of_parts(const RunProfile& run, WallSource source, siz
     steps_ns[i * parts / run.rows.size()].push_back(time_of(row, source) /
                                                     static_cast<double>(row.steps.count));
   }
-  return mapped(steps_ns, [](const std::vector<double>& part) { return median(part) + 1; });
+  return mapped(steps_ns, [](const std::vector<double>& part) { return middle(part) + 1; });
 }
 
 // The standard error of B's total over A's, if each part varies alone and in proportion to its
 // length. Ratios remove the phases that both runs have, and their differences remove a trend.
 double standard_error(const std::vector<double>& a_ns, const std::vector<double>& b_ns) {
-  const auto difference = [&](size_t i) {
-    return std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - 1] / b_ns[i - 1]));
-  };
   // The median difference of two normal draws is about their standard deviation.
-  return median(mapped(indexes(1, a_ns.size()), difference)) * std::sqrt(dot(a_ns, a_ns)) /
-         sum(a_ns);
+  const auto deviation = [&](size_t apart) {
+    return median(mapped(indexes(std::min(apart, a_ns.size()), a_ns.size()), [&](size_t i) {
+      return std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - apart] / b_ns[i - apart]));
+    }));
+  };
+  // A change in every second part is a rhythm, and no chance.
+  const bool alternates = a_ns.size() >= kParts && kLeastRhythm * deviation(2) < deviation(1);
+  return deviation(alternates ? 2 : 1) * std::sqrt(dot(a_ns, a_ns)) / sum(a_ns);
 }
 
 // Of rare long steps, which no median sees, as shares of A's total.
@@ -172,23 +177,34 @@ RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
   return {run.trace, selection, run.name};
 }
 
+// Whether a step of one run is the sum of more of the program's than one of the other is. Their
+// labels then rise that many times as fast, and their work is nearer to that ratio than to none.
+bool sum_steps_differently(const RunProfile& a, const RunProfile& b) {
+  if (std::min(a.label_stride, b.label_stride) <= 0) return false;
+  const double ratio = std::log(1.0 * b.label_stride / a.label_stride);
+  const double work_ratio =
+      std::log((b.work.mean_ns + 1) / b.saved_steps / (a.work.mean_ns + 1) * a.saved_steps);
+  return std::abs(work_ratio - ratio) < std::abs(work_ratio);
+}
+
 // Whether both totals are the time of the same job. That of a range of times or of ticks is only
 // the range's length, and widened windows may add other steps to a range in each run.
 bool totals_are_alike(const RunProfile& a, const RunProfile& b) {
   if (a.cut_short || b.cut_short) return false;
+  const bool same_steps = !sum_steps_differently(a, b);
   if (a.reaches_end && b.reaches_end) {
     // Or from one time on, unless the windows that it cuts begin far enough apart to matter.
-    return a.covered.first == b.covered.first ||
+    return (a.covered.first == b.covered.first && (same_steps || a.covered.first == 0)) ||
            (a.selected.first != b.selected.first &&
             std::abs(a.covered_ns.first - b.covered_ns.first) <
                 kLeastChange * std::min(a.covered_ns.count, b.covered_ns.count));
   }
-  return a.counts_steps && b.counts_steps && a.covered == b.covered;
+  return a.counts_steps && b.counts_steps && same_steps && a.covered == b.covered;
 }
 
 // Where a library guesses the steps, a change to the program can cut the same job differently.
 bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
-  if (!a.counts_steps || !b.counts_steps) return false;
+  if (!a.counts_steps || !b.counts_steps || sum_steps_differently(a, b)) return false;
   if (a.steps() == b.steps()) return true;
   const auto alike = [](double x, double y) { return x <= y * kLikeWork && y <= x * kLikeWork; };
   const double a_ns = a.work.mean_ns / static_cast<double>(a.saved_steps);

@@ -39,7 +39,9 @@ Pair both(const Comparison& comparison, auto of) {
 
 std::string steps_sentence(const Comparison& comparison) {
   const auto& [a, b] = comparison.runs;
-  if (!a.counts_steps || !b.counts_steps || a.steps() == b.steps()) return "";
+  if (!a.counts_steps || !b.counts_steps) return "";
+  if (a.steps() == b.steps())
+    return comparison.step ? "" : " Its steps hold other work, so they are not compared.";
   const std::string counts =
       fmt::format(" It has {} against {}", count_text(b.steps(), "step"), count_text(a.steps()));
   if (!comparison.step) return counts + ", with other work in each, so steps are not compared.";

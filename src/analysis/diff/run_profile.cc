@@ -23,6 +23,17 @@ struct Piece {
   std::string complaint;
 };
 
+int64_t label_stride_of(const query::Trace& trace, Range<size_t> blocks) {
+  std::vector<double> strides;
+  for (const size_t block : indexes(blocks.first, blocks.end())) {
+    const std::span times(trace.block(block).times);
+    if (times.size() < 2) continue;
+    strides.push_back((1.0 * times.back().label - times[times.size() / 2 - 1].label) /
+                      (times.back().step - times[times.size() / 2 - 1].step));
+  }
+  return std::llround(std::clamp<double>(median(strides), 0, INT32_MAX));
+}
+
 // Where ranks leave inside a window, its sum over the mean number that ran is its length only if
 // its steps are alike. If ranks wait for each other, those that stay longest have its true length.
 void measure_by_last_ranks(const query::Trace& trace, std::optional<size_t> group,
@@ -194,6 +205,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     throw Error("{}: {}", printable(this->name), unreadable[0].complaint);
   if (rows.empty()) throw Error("{} has no saved step to compare", printable(this->name));
 
+  label_stride = label_stride_of(trace, blocks);
   off_core_ns = sum(off_cores_ns) / ranks;
   most_off_core_ns = std::ranges::max(off_cores_ns);
 

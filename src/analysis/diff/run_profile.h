@@ -68,6 +68,7 @@ struct RunProfile {
   Range<int64_t> covered_ns;  // When those ran. Empty if unknown.
   uint64_t saved_steps = 0;
   uint64_t gap_steps = 0;  // Unreadable ones too.
+  int64_t label_stride = 0;  // By how much the label usually rises from one step to the next.
   bool has_wall_clock = false;
   bool has_waits = false;
   bool counts_steps = true;  // If not, the clock cut some of them.

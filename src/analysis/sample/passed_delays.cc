@@ -139,7 +139,7 @@ std::vector<PassedDelays> find_passed_stalls(const Replay& replay) {
   const auto is_another = [&](const PassedDelays& of) { return of.rank != found[0].rank; };
   // Under barriers, the others would all wait in the ticks that the stall itself fills.
   const double then_ns = sum_of(planes, [&](size_t of) { return replay.moment(of).wall_ns; });
-  if (std::ranges::none_of(found, is_another) ||
+  if (std::ranges::none_of(found, is_another) || 2 * then_ns > replay.series.wall_ns ||
       2 * sum(pick(uneven_ns, planes)) < sum(uneven_ns) ||
       kNearlyAlways * then_ns < sum_of(found, &PassedDelays::lead_ns) ||
       !lie_among_even_steps(replay, planes))

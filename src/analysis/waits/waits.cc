@@ -398,11 +398,8 @@ Waits learn_from_steps(const Input& input, const Phases& roles) {
   return is_settled ? waits : follow(input, roles);
 }
 
-Waits learn(const Input& input, bool may_follow) {
+Waits learn(const Input& input, const Phases& roles, bool may_follow) {
   const Series& series = input.series;
-  const Peers& largest_group =
-      *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
-  const Phases roles = find_roles(input.trace, series, input.sample, largest_group);
   const bool can_follow =
       may_follow && series.source != WallSource::kSupposed && !roles.slack.empty();
   if (can_follow && !series.in_ticks()) return learn_from_steps(input, roles);
@@ -425,10 +422,10 @@ Waits learn(const Input& input, bool may_follow) {
 }
 
 // A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
-Waits learn_beside_stops(const Input& input) {
+Waits learn_beside_stops(const Input& input, const Phases& roles) {
   const std::optional<Calm> calm = without_stops(input);
-  if (!calm) return learn(input, false);
-  Waits waits = learn({input.trace, calm->series, calm->sample, input.groups}, true);
+  if (!calm) return learn(input, roles, false);
+  Waits waits = learn({input.trace, calm->series, calm->sample, input.groups}, roles, true);
   // Those of a stand-in cannot have been longer than the wait that they are put in.
   for (SlowTransfers& slow : waits.transfers) {
     const std::span<const float> line = input.sample.line(slow.plane, slow.column);
@@ -441,8 +438,11 @@ Waits learn_beside_stops(const Input& input) {
 }  // namespace
 
 Waits learn_waits(const Input& input) {
-  Waits waits =
-      was_any_stopped(input.trace, input.series) ? learn_beside_stops(input) : learn(input, true);
+  const Peers& largest_group =
+      *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  const Phases roles = find_roles(input.trace, input.series, input.sample, largest_group);
+  Waits waits = was_any_stopped(input.trace, input.series) ? learn_beside_stops(input, roles)
+                                                           : learn(input, roles, true);
   cut_phases(waits);
   return waits;
 }
