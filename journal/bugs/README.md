@@ -29,14 +29,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
-- [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
-- [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
@@ -52,7 +50,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
-- [rhythm_in_ticks_is_called_an_overload](rhythm_in_ticks_is_called_an_overload.md): In ticks, regular checkpoints and spells are called an overload.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -65,12 +62,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
-- [stall_of_most_ranks_in_a_slow_step_is_not_listed](stall_of_most_ranks_in_a_slow_step_is_not_listed.md): A stall of most ranks is not listed in a step that is slow for all.
-- [stalls_among_neighbours_in_ticks_are_moving_load](stalls_among_neighbours_in_ticks_are_moving_load.md): In ticks, stalls of several ranks in turn are called moving load.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [stop_between_regions_is_priced_too_low](stop_between_regions_is_priced_too_low.md): A stop between two regions is priced too low.
 - [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
-- [threefold_checkpoint_passes_for_periodic](threefold_checkpoint_passes_for_periodic.md): A stall on a step of periodic output is not listed.
 - [tracer_makes_a_removed_folder_again](tracer_makes_a_removed_folder_again.md): The tracer makes a folder again that the job has removed.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
@@ -807,6 +800,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_of_equal_timings_with_ends_in_a_window](diff_of_equal_timings_with_ends_in_a_window.md): `diff` of equal timings with ends in a window.
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
+- [diff_takes_every_second_step_for_noise](diff_takes_every_second_step_for_noise.md): `diff` takes a change in every second step for noise, up to 18%.
+- [diff_takes_summed_steps_for_slower_ones](diff_takes_summed_steps_for_slower_ones.md): `diff` calls the same program many times slower if one run summed its steps.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
@@ -822,6 +817,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [false_all_clear_on_stalls](false_all_clear_on_stalls.md): Where the budget ended the search for stalls, `stragglers` and the viewer said that there were none.
 - [few_ranks_at_a_lock_get_an_all_clear](few_ranks_at_a_lock_get_an_all_clear.md): Few ranks that write under a lock in every step got no finding.
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
+- [final_output_halves_rank_0s_speed](final_output_halves_rank_0s_speed.md): One final output, or reading the input, halves rank 0's speed in the exported costs.
 - [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
 - [finished_group_gets_anothers_hang](finished_group_gets_anothers_hang.md): `report --group` gives a group that had finished the hang of another group.
@@ -852,6 +848,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.
 - [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
+- [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
 - [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
 - [last_stage_is_worth_its_whole_head](last_stage_is_worth_its_whole_head.md): A balanced pipeline's last stage is worth all the time of its extra region.
@@ -859,6 +856,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lasting_load_of_a_periodic_region_is_called_noise](lasting_load_of_a_periodic_region_is_called_noise.md): Lasting differences in a region that runs every tenth step are called noise.
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
+- [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
 - [lists_of_ends_in_a_window_invent_imbalance](lists_of_ends_in_a_window_invent_imbalance.md): The viewer and Python invent an imbalance where ranks end inside a widened window.
 - [long_regrids_hide_the_growth_in_ticks](long_regrids_hide_the_growth_in_ticks.md): In ticks, growth until a long regrid was only uneven steps.
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
@@ -894,6 +892,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
 - [report_of_ends_in_a_window_invents_imbalance](report_of_ends_in_a_window_invents_imbalance.md): If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [rhythm_in_ticks_is_called_an_overload](rhythm_in_ticks_is_called_an_overload.md): In ticks, regular checkpoints and spells are called an overload.
 - [rows_beside_a_slow_host_get_a_slow_link](rows_beside_a_slow_host_get_a_slow_link.md): The hosts beside a slow one are said to have slow links.
 - [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
@@ -908,6 +907,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slow_host_takes_sound_ranks_along](slow_host_takes_sound_ranks_along.md): A slow host's finding named sound ranks too.
 - [slow_hosts_in_turn_are_moving_load](slow_hosts_in_turn_are_moving_load.md): Hosts that were slow in turn were called extra work that moves.
+- [slow_hosts_with_less_work_get_an_all_clear](slow_hosts_with_less_work_get_an_all_clear.md): Slow hosts with less work are not found once they are a third of the hosts.
 - [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
 - [slow_step_lists_single_stalls](slow_step_lists_single_stalls.md): `stragglers` lists a step that is slow on all ranks as stalls of single ranks.
 - [slow_writer_of_a_second_group_vanishes](slow_writer_of_a_second_group_vanishes.md): A checkpoint's slow writer was named only in the first group.
@@ -921,10 +921,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
 - [stall_is_cut_where_ticks_double](stall_is_cut_where_ticks_double.md): A stall was listed as two where the ticks double.
+- [stall_of_most_ranks_in_a_slow_step_is_not_listed](stall_of_most_ranks_in_a_slow_step_is_not_listed.md): A stall of most ranks is not listed in a step that is slow for all.
 - [stall_that_begins_inside_a_step_unlisted](stall_that_begins_inside_a_step_unlisted.md): A long stall that began or ended inside a step was not listed.
 - [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
+- [stalls_among_neighbours_in_ticks_are_moving_load](stalls_among_neighbours_in_ticks_are_moving_load.md): In ticks, stalls of several ranks in turn are called moving load.
 - [stalls_of_a_busy_rank_are_not_plain](stalls_of_a_busy_rank_are_not_plain.md): In ticks, long stalls of a rank that hardly ever waits were uneven steps of all.
 - [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were often nobody's, or everybody's.
+- [stop_between_regions_is_priced_too_low](stop_between_regions_is_priced_too_low.md): A stop between two regions is priced too low.
 - [stop_between_regions_saves_nothing](stop_between_regions_saves_nothing.md): A stop between two regions was priced at nothing.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
 - [stop_hides_an_overloaded_rank](stop_hides_an_overloaded_rank.md): One stop hid another rank's overload.
@@ -934,6 +937,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [suspension_is_taken_from_the_imbalance](suspension_is_taken_from_the_imbalance.md): A suspension of all ranks was taken out of the imbalance.
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
+- [threefold_checkpoint_passes_for_periodic](threefold_checkpoint_passes_for_periodic.md): A stall on a step of periodic output is not listed.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [ticks_of_an_end_are_called_steps](ticks_of_an_end_are_called_steps.md): The tick of an end was called a step.
 - [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
@@ -1029,6 +1033,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [speeds_stop_where_most_ranks_end](speeds_stop_where_most_ranks_end.md): Once most ranks have finished, the rest of the run counts in no exported speed.
 - [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
+- [time_for_each_unit_in_ticks_is_wrong](time_for_each_unit_in_ticks_is_wrong.md): In ticks, the viewer's time for each unit is far too low, and makes sound ranks look slow.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
 - [timer_called_run_is_dropped](timer_called_run_is_dropped.md): A column of times that is called `run` is dropped from a CSV file, and no note names it.
 - [timers_that_begin_with_total_are_dropped](timers_that_begin_with_total_are_dropped.md): Columns such as `total_compute_s` are left out as totals, though their values say that they are none.

@@ -6,6 +6,6 @@
 
 **Cause** `steps_are_alike` in comparison.cc takes any steps for alike once the totals are not, and nothing heeds the labels or `sum_steps`. `totals_are_alike` takes equal first steps for the same place in the job.
 
-**Fix** None yet. The bug is open.
+**Fix** Steps are not compared if the labels of one run rise some times as fast, and its work in a step is nearer to that ratio than to none. Labels alone would not do, since a program may label its steps with a time. Equal numbers of steps are then no equal part of the job either.
 
 **Test** `tests/bugs/diff/diff_takes_summed_steps_for_slower_ones.py`.

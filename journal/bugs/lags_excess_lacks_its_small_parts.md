@@ -4,8 +4,8 @@
 
 **How it showed** A rank took twice as long in one region and 60% longer in four others. `stragglers` listed 100 ms of the 340. With 300 ms in the first region it lists all five parts.
 
-**Cause** Not traced to the end. The rank's total work rose by less than 1.7 times, and so did the other parts.
+**Cause** The script was wrong. It took `ns - usual_ns`, which the manual gives as one region's part. `excess_ns` and the table had 337 ms all along.
 
-**Fix** It is open, and nothing was tried. The excess could come from the rank's total work in that step.
+**Fix** The script reads `excess_ns`. The product is unchanged.
 
-**Test** `tests/bugs/report/lags_excess_lacks_its_small_parts.py`, which is expected to fail.
+**Test** `tests/bugs/report/lags_excess_lacks_its_small_parts.py`.

@@ -6,6 +6,6 @@
 
 **Cause** Sets of over 16 ranks are not checked rank by rank.
 
-**Fix** It is open, and nothing was tried. Each rank could be tested against its own noise.
+**Fix** Each rank of a larger set is tested too. It goes if it is nearer to the quick peers than to the set, within the noise of those peers, and further below the set than the set's own scatter explains. So a set that is heavy by degrees keeps its lighter ranks.
 
-**Test** `tests/bugs/report/light_rank_completes_a_pattern.py`, which is expected to fail.
+**Test** `tests/bugs/report/light_rank_completes_a_pattern.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** A period that wanders by a tick is not told as one, and spells are not dated.
 
-**Fix** It is open, and nothing was tried. Periods and spells could be fitted in time.
+**Fix** `sample/rhythm.cc` finds a set's spells in the ticks and holds them against a period in time, since ticks grow. It needs four spells, each within 35% of its length of where the period has it, and eight waits and half a second between two, or the period could be the program's step. The claim is then measured in the spells alone: 48% for a true 50%. Ticks that had been averaged over a long step blurred the checkpoints beyond that test, so it takes the recorded ones.
 
-**Test** `tests/bugs/report/rhythm_in_ticks_is_called_an_overload.py`, which is expected to fail.
+**Test** `tests/bugs/report/rhythm_in_ticks_is_called_an_overload.py`, which failed before.

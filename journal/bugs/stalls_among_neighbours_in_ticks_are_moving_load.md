@@ -6,6 +6,6 @@
 
 **Cause** A delay passes to the neighbours, whose ticks then look uneven too. It is traced back only if one rank is the source of all.
 
-**Fix** It is open, and nothing was tried. Each stored stall could be followed through the partners.
+**Fix** The uneven ticks are cut into stretches with calm between them. If one rank in each worked two ticks more than the middle one, and no other half as much, those ranks stalled. The stretches must have half of the imbalance and under half of the run: without the second test, a slow front was taken for stalls.
 
-**Test** `tests/bugs/report/stalls_among_neighbours_in_ticks_are_moving_load.py`, which is expected to fail.
+**Test** `tests/bugs/report/stalls_among_neighbours_in_ticks_are_moving_load.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** It is the mean rank's waiting, and the stopped rank has none.
 
-**Fix** It is open, and nothing was tried. The longest wait could be the price.
+**Fix** That waiting is divided by the share of the ranks that were not stopped, up to the stop's length.
 
-**Test** `tests/bugs/report/stop_between_regions_is_priced_too_low.py`, which is expected to fail.
+**Test** `tests/bugs/report/stop_between_regions_is_priced_too_low.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** An episode of a periodic series is listed only with over three times the series' usual excess.
 
-**Fix** It is open, and nothing was tried. The series' own spread could decide.
+**Fix** In a steady series it takes less: ten times the share by which neighbouring episodes usually differ, and at least half as much again.
 
-**Test** `tests/bugs/report/threefold_checkpoint_passes_for_periodic.py`, which is expected to fail.
+**Test** `tests/bugs/report/threefold_checkpoint_passes_for_periodic.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** `divide_times_by_count` in layers.cc divides one tick's time by that tick's count, which is a whole step's. The ticks in which no step ends are left blank, with their time.
 
-**Fix** None yet. The bug is open.
+**Fix** In ticks, a rank's time and count are each summed from the end of one counted tick to that of another at least eight later. The quotient is marked as an estimate. Ticks of a block that lie in no such stretch are blank.
 
 **Test** `tests/bugs/viewer/time_for_each_unit_in_ticks_is_wrong.py`.

@@ -395,15 +395,15 @@ void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& ca
                          usual_ns - std::sqrt(2 * std::log(own_ns.size())) * noise_ns});
   }
   if (usual_ns <= 0) return;
-  const auto kept = filtered(indexes(own_ns.size()), [&](size_t i) { return own_ns[i] >= least_ns; });
+  const auto kept =
+      filtered(indexes(own_ns.size()), [&](size_t i) { return own_ns[i] >= least_ns; });
   finding.ranks = mapped(kept, [&](size_t i) { return finding.ranks[i]; });
 }
 
 // If a set's spells in ticks have a rhythm, dates it by that, and leaves the readings inside them.
 bool keep_to_rhythm(const Replay& replay, Cause& cause, Readings& readings) {
   Finding& finding = cause.finding;
-  if (finding.shape == Shape::kDrift || cause.stalled_ns > 0)
-    return false;
+  if (finding.shape == Shape::kDrift || cause.stalled_ns > 0) return false;
   const std::optional<Rhythm> rhythm = find_rhythm(
       replay, columns_in(replay.trace, finding.column), thinned<uint32_t>(finding.ranks, kFewRanks),
       thinned<uint32_t>(others_than(*cause.peers, finding.ranks), kFewRanks));

@@ -177,7 +177,8 @@ void measure(const Replay& replay, uint32_t worst, std::span<const double> share
   const double lost_ns = finding.excess_ns * finding.touched_steps;
   finding.lost_ns = steps.empty() ? lost_ns : cause.held_ns;
   // That is the mean rank's waiting, of which those that were in no region have none.
-  if (const double others = 1 - 1.0 * finding.ranks.size() / replay.rank_count(); is_between_regions)
+  if (const double others = 1 - 1.0 * finding.ranks.size() / replay.rank_count();
+      is_between_regions)
     finding.lost_ns = others > 0 ? std::min(cause.held_ns / others, lost_ns) : lost_ns;
   finding.column = is_between_regions ? std::nullopt : main_column(by_column);
   const double most = most_share_of_work(replay, worst, spared, removal.planes);

@@ -29,7 +29,8 @@ Causes find_slow_transfers(const Replay& replay) {
     if (replay.is_summed() && when.shape == Shape::kPeriodic && when.period <= kMostCauses) {
       when = course_of(mapped(indexes(common.size()), [&](size_t i) {
         const size_t first = std::min<size_t>(i, common.size() - when.period);
-        return mean(std::span(common).subspan(first, when.period)); }));
+        return mean(std::span(common).subspan(first, when.period));
+      }));
     }
     const auto peers = std::ranges::find_if(
         replay.groups, [&](const Peers& of) { return std::ranges::includes(of.ranks, ranks); });

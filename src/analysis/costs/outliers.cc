@@ -33,7 +33,7 @@ Stretch best_stretch(std::span<const std::vector<float>> ratios, uint32_t member
 
 }  // namespace
 
-std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines) {
+std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines, size_t most) {
   for (std::vector<float>& line : lines) {
     const auto usual = static_cast<float>(median(thinned<float>(line, kFewRanks)));
     for (float& figure : line) figure = usual > 0 ? figure / usual : 1;
@@ -41,7 +41,7 @@ std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines) {
   auto stretches =
       mapped(all_but({}, lines[0].size()), [&](uint32_t of) { return best_stretch(lines, of); });
   std::ranges::stable_sort(stretches, std::greater{}, &Stretch::excess);
-  size_t count = stretches.empty() ? 0 : (stretches.size() - 1) / 2;
+  size_t count = most;
   const auto is_plain = [&](const Stretch& of) {
     return of.lines.count >= std::max<double>(kLeastLines, kLargeLoss * lines.size()) &&
            of.excess >= kLeastExcess * of.lines.count;

@@ -17,6 +17,7 @@ struct Outlier {
 
 // Each line has a figure for every member, at one time after another. Members that stand out alike
 // are one outlier. There is none if many differ, as they do beneath load that moves.
-std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines);
+// Up to `most` can stand out, which must leave half of them.
+std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines, size_t most);
 
 }  // namespace laggard::analysis

@@ -156,7 +156,9 @@ class Judge {
                                   places.size());
       });
     });
-    for (const Outlier& outlier : find_outliers(std::move(lines))) {
+    // Half of the ranks are no outliers, but a job may well have two kinds of host.
+    const size_t most = (std::max<size_t>(units.size(), 1) - (unit == Unit::kHost ? 0 : 1)) / 2;
+    for (const Outlier& outlier : find_outliers(std::move(lines), most)) {
       const auto planes =
           std::span(counts_.planes()).subspan(outlier.lines.first, outlier.lines.count);
       Finding found = {.shape = Shape::kSpell};

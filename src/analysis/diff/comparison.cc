@@ -51,8 +51,8 @@ std::vector<double> work_of_spans(const RunProfile& run, WallSource source, size
   return work_ns;
 }
 
-// The middle steps' mean in each of `parts` equal numbers of rows, which a program's own rare long steps
-// do not move.
+// The middle steps' mean in each of `parts` equal numbers of rows, which a program's own rare long
+// steps do not move.
 std::vector<double> times_of_parts(const RunProfile& run, WallSource source, size_t parts) {
   if (!run.counts_steps) return work_of_spans(run, source, parts);
   std::vector<std::vector<double>> steps_ns(parts);

@@ -67,7 +67,7 @@ struct RunProfile {
   StepRange covered;          // Those, with the rest of the windows that they lie in.
   Range<int64_t> covered_ns;  // When those ran. Empty if unknown.
   uint64_t saved_steps = 0;
-  uint64_t gap_steps = 0;  // Unreadable ones too.
+  uint64_t gap_steps = 0;    // Unreadable ones too.
   int64_t label_stride = 0;  // By how much the label usually rises from one step to the next.
   bool has_wall_clock = false;
   bool has_waits = false;

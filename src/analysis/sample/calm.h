@@ -1,5 +1,5 @@
-// A run as if no process had been stopped: the steps that a stop touched have the figures of others.
-// A pure function.
+// A run as if no process had been stopped: the steps that a stop touched have the figures of
+// others. A pure function.
 #pragma once
 
 #include <optional>

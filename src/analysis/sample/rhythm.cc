@@ -34,8 +34,9 @@ std::optional<Rhythm> find_rhythm(const Replay& replay, std::span<const size_t> 
     const size_t first = i - std::min(i, kReach);
     return mean(std::span(leads).subspan(first, std::min(i + kReach + 1, leads.size()) - first));
   });
-  Rhythm found = {filtered(replay.all_planes(),
-                           [&, split = best_split(calm)](uint32_t of) { return calm[of] > split; })};
+  Rhythm found = {filtered(replay.all_planes(), [&, split = best_split(calm)](uint32_t of) {
+    return calm[of] > split;
+  })};
   const std::vector<RankRange> spells = query::ranges_of(found.planes);
   if (spells.size() < kFewestSpells ||
       std::abs(mean(pick(leads, all_but(found.planes, leads.size())))) >
@@ -51,8 +52,8 @@ std::optional<Rhythm> find_rhythm(const Replay& replay, std::span<const size_t> 
   const double tick_ns = (times_ns[spells.back().end()] - first_ns) / ticks;
   found.period =
       std::llround((times_ns[spells.back().first] - first_ns) / (spells.size() - 1) / tick_ns);
-  const double length_ns = median(
-      mapped(spells, [&](RankRange of) { return times_ns[of.end()] - times_ns[of.first]; }));
+  const double length_ns =
+      median(mapped(spells, [&](RankRange of) { return times_ns[of.end()] - times_ns[of.first]; }));
   for (size_t i = 0; const RankRange spell : spells) {
     const double due_ns = first_ns + i++ * found.period * tick_ns;
     const double due_end_ns = std::min(due_ns + length_ns, times_ns.back());

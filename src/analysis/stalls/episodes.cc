@@ -201,8 +201,8 @@ void mark_period(std::span<Draft*> series, StepRange searched) {
         std::minmax({series[i - 1]->excess_ns(), series[i]->excess_ns()});
     return static_cast<double>(more_ns - less_ns) / std::max<double>(less_ns, 1);
   });
-  const double most_ratio = std::clamp(1 + kOutlierOfSpread * quantile(differences, 0.5),
-                                       kLikeness, kOutlierOfSeries);
+  const double most_ratio =
+      std::clamp(1 + kOutlierOfSpread * quantile(differences, 0.5), kLikeness, kOutlierOfSeries);
   for (size_t i = 0; i < series.size(); ++i) {
     Draft* draft = series[i];
     const int64_t beside_ns = std::max(series[i > 0 ? i - 1 : 1]->excess_ns(),

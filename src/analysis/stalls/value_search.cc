@@ -223,9 +223,12 @@ class GroupSearch {
           });
     };
     const auto is_borne = [&](size_t plane) {
-      return kRanksPerBearer * std::ranges::count_if(indexes(ranks), [&](size_t of) {
-               return kLikeness * levels_.ns(spell.column, plane, of) >= ns;
-             }) >= std::ssize(levels_.ranks);
+      return kRanksPerBearer * std::ranges::count_if(
+                                   indexes(ranks),
+                                   [&](size_t of) {
+                                     return kLikeness * levels_.ns(spell.column, plane, of) >= ns;
+                                   }) >=
+             std::ssize(levels_.ranks);
     };
     return std::ranges::any_of(sides, is_next_door) && std::ranges::all_of(sides, is_borne);
   }

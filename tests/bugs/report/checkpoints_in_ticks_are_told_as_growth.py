@@ -10,4 +10,5 @@ from lib.case import verdict
 KEPT = ["like_teeth", "in_three_helpings", "with_a_lasting_rest", "in_ticks_that_double"]
 names = ["spell_on_an_idle_host"] if CONTROL else [f"checkpoints_{name}" for name in KEPT]
 came = [[(one["kind"], one["ranks"]) for one in findings_of_kept(name)] for name in names]
-verdict(all(of == [("overloaded", [1 if CONTROL else 0])] for of in came), "one finding on that rank in each", came)
+expected = [("overloaded", [1]) if CONTROL else ("periodic_work", [0])]
+verdict(all(of == expected for of in came), "one finding on that rank in each", came)
