@@ -31,6 +31,11 @@ constexpr uint32_t kFirstFormatThatKnowsLoad = 4;
 constexpr size_t kSoonSteps = 5;
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
+// And over one in so many must have been spared, to show how long it was without a stall.
+constexpr size_t kRanksPerSpared = 10;
+// Load is borne by many if by one rank in so many, and moves on by up to so many ranks at a time.
+constexpr int kRanksPerBearer = 6;
+constexpr size_t kNextDoor = 2;
 
 // One group's levels in one chapter.
 class GroupSearch {
@@ -46,16 +51,23 @@ class GroupSearch {
                       [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
 
   void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
+    const auto first = std::ssize(spells);
     for (const Excursion& excursion : find_excursions(false)) add_spells(excursion, false, spells);
     // Hiccups, of its own rank or of all, must not blur a long stall's edges or pass for its end.
     for (const Excursion& excursion : find_excursions(true)) {
       if (excursion.planes.count > kBriefSteps) add_spells(excursion, true, spells);
     }
+    append(spells, flattened(query::parallel_map(levels_.columns.size(), [&](size_t column) {
+             return crowds_in_slow_steps(column);
+           })));
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
           std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
         spells.push_back(spell);
     }
+    spells.erase(std::remove_if(spells.begin() + first, spells.end(),
+                                [&](const Spell& of) { return is_edge_of_seldom_load(of); }),
+                 spells.end());
   }
 
  private:
@@ -95,6 +107,49 @@ class GroupSearch {
         },
         [&](size_t, const ExcursionFinder& finder) { all.take_from(finder); });
     return std::move(all).finish();
+  }
+
+  // The finder holds a rank against the middle one, so it takes a stall of most ranks in a step
+  // that is slow for all for that step's own length. Such a step must be the only one of its kind.
+  std::vector<Spell> crowds_in_slow_steps(size_t column) const {
+    if (levels_.columns[column].empty() || levels_.grouped ||
+        levels_.ranks.size() < kRanksOfCommon || planes_.size() <= 2 * kSideSteps)
+      return {};
+    const auto sums_ns =
+        mapped(indexes(planes_.size()), [&](size_t of) { return sum_ns(column, of); });
+    const size_t plane = std::ranges::max_element(sums_ns) - sums_ns.begin();
+    const auto is_like = [&](double ns) { return kSevereRatio * ns > sums_ns[plane]; };
+    const std::optional<double> tolerance_ns = planes_[plane].tolerance_ns(column);
+    if (plane == 0 || plane + 1 == planes_.size() || !steps_.contains(planes_[plane].step) ||
+        !tolerance_ns || std::ranges::count_if(sums_ns, is_like) > 1)
+      return {};
+    // Each rank's time there, and how many times its time in the steps beside it that is.
+    std::vector<Spell> all;
+    for (size_t place = 0; const uint32_t rank : levels_.ranks) {
+      const auto own_ns = [&](size_t of) { return std::llround(levels_.ns(column, of, place)); };
+      const auto exact_ns = planes_[plane].exact_ns(column, rank);
+      all.push_back({{planes_[plane].step, 1},
+                     rank,
+                     static_cast<uint32_t>(column),
+                     exact_ns.value_or(own_ns(plane)),
+                     std::max(own_ns(plane - 1), own_ns(plane + 1)),
+                     0,
+                     exact_ns.has_value()});
+      ++place;
+    }
+    if (std::ranges::any_of(all, [](const Spell& of) { return of.usual_ns == 0; })) return {};
+    std::ranges::sort(all, {}, &Spell::ratio);
+    const auto crowd = std::ranges::adjacent_find(all, [](const Spell& a, const Spell& b) {
+      return b.ratio() >= kDecodedSevereRatio * a.ratio();
+    });
+    const size_t spared = crowd - all.begin() + 1;
+    if (2 * spared > all.size() || spared < all.size() / kRanksPerSpared + 1) return {};
+    const double common = all[spared / 2].ratio();
+    if (common < kLikeness || all[spared - 1].ratio() > kLikeness * all[0].ratio()) return {};
+    all.erase(all.begin(), crowd + 1);
+    for (Spell& spell : all) spell.usual_ns = std::llround(common * spell.usual_ns);
+    std::erase_if(all, [&](const Spell& of) { return *tolerance_ns > kMostErrorShare * of.ns; });
+    return all;
   }
 
   // One for each run of steps without a gap.
@@ -138,6 +193,44 @@ class GroupSearch {
     const auto [less, more] = std::minmax({spell.ratio(), spell.ns * others / (others_ns + 1)});
     return less >= kLikeness && more >= kSevereRatio &&
            (planes.size() > kBriefSteps || spell.ratio() >= kRatioBeyondNoise);
+  }
+
+  // In a region that skips steps, load may pass over a rank in one or two of its runs. It is then
+  // next door in the run before or after, and many ranks bear as much in both.
+  bool is_edge_of_seldom_load(const Spell& spell) const {
+    const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
+    const Range<size_t> own = planes_of(spell);
+    const auto near = filtered(indexes(own.first - std::min<size_t>(own.first, kReachOfShortSteps),
+                                       std::min(own.end() + kReachOfShortSteps, planes_.size())),
+                               ran);
+    if (near.size() < kSideSteps || 3 * near.size() > 2 * (near.back() - near[0])) return false;
+    const auto first = std::ranges::lower_bound(near, own.first);
+    const auto end = std::ranges::lower_bound(near, own.end());
+    if (first == end) return false;
+    const double ns = 1.0 * spell.ns / (end - first);
+    const double rise_ns = 1.0 * (spell.ns - spell.usual_ns) / (end - first);
+    std::vector<size_t> sides(first - (first == near.begin() ? 0 : 1), first);
+    if (end != near.end()) sides.push_back(*end);
+    const size_t ranks = levels_.ranks.size();
+    const auto is_next_door = [&](size_t plane) {
+      const size_t place = levels_.place_of(spell.rank);
+      return std::ranges::any_of(
+          indexes(place - std::min(place, kNextDoor), std::min(place + kNextDoor + 1, ranks)),
+          [&](size_t other) {
+            const auto ns_in = [&](size_t of) { return levels_.ns(spell.column, of, other); };
+            return other != place &&
+                   2 * (ns_in(plane) - std::ranges::min(mapped(near, ns_in))) > rise_ns;
+          });
+    };
+    const auto is_borne = [&](size_t plane) {
+      return kRanksPerBearer * std::ranges::count_if(
+                                   indexes(ranks),
+                                   [&](size_t of) {
+                                     return kLikeness * levels_.ns(spell.column, plane, of) >= ns;
+                                   }) >=
+             std::ssize(levels_.ranks);
+    };
+    return std::ranges::any_of(sides, is_next_door) && std::ranges::all_of(sides, is_borne);
   }
 
   bool is_load(const Spell& spell) {
