@@ -141,13 +141,6 @@ class Recorder {
            ring()->forsaken.load(std::memory_order_relaxed) == RingHeader::kFinished;
   }
 
-  void warm_up_pages() const { pieces_.warm_up_pages(); }
-  // For a tool that is about to book the time until then.
-  void warm_up_for(int64_t now_ticks) const {
-    if (pieces_.is_due(now_ticks)) [[unlikely]]
-      warm_up_pages();
-  }
-
   // For a program that plays many processes, whose recorders have left the caches by their turns.
   // Each of these three reads only what the one before has fetched.
   void warm_up_self() const { warm_up(this, sizeof *this); }
@@ -192,7 +185,7 @@ class Recorder {
   uint32_t set_levels_ = 0;  // A bit for each of `levels_` that is in use,
   uint32_t due_levels_ = 0;  // and for each that this step has yet to count.
   uint32_t new_levels_ = 0;  // Of those, the ones that were set in this step.
-  bool fresh_ = false;       // A region was begun or a time added since the last row.
+  bool fresh_ = false;       // A region was begun or a time added since the last step.
   Lack lack_ = Lack::kNone;  // Of one of the steps that are being summed.
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
