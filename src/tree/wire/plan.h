@@ -32,6 +32,11 @@ inline StepRange steps_of(const wire::Task& task) {
   return {task.block().first_step(), task.end_step() - task.block().first_step()};
 }
 
+inline bool keeps_rows(const wire::Plan& plan) {
+  return plan.keeps_rows() ||
+         (plan.saved_through() < plan.keeps_rows_until() && plan.released() != kNever);
+}
+
 class Plan {
  public:
   // How much of a plan was news.
@@ -61,6 +66,8 @@ class Plan {
   // Who would get the tile if its owner's rack were lost, or its host if no other rack has an
   // aggregator. None if no other host has one.
   std::optional<uint32_t> heir(uint32_t tile, const net::Cluster& cluster) const;
+  // Whether all hosts send their rows there too. A larger run cannot spare the time.
+  bool heir_has_all_rows() const { return tiling().tiles() == 1; }
   // Those that would stand for root first.
   std::vector<uint32_t> successors() const;
   // Who would get the node if its owner alone failed.
