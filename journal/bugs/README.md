@@ -587,6 +587,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
 - [second_copy_lacks_the_kept_rows](second_copy_lacks_the_kept_rows.md): The "second copy" of a trace that was completed from kept rows lacks those steps.
 - [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
+- [second_killed_tracer_is_revived_late](second_killed_tracer_is_revived_late.md): A second host's killed tracer comes back too late for a cancel.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.
@@ -618,6 +619,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [test_counts_the_kernels_own_page_fault](test_counts_the_kernels_own_page_fault.md): A test took the kernel's own page fault for the recorder's.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_killed_between_launches_is_revived_late](tracer_killed_between_launches_is_revived_late.md): A tracer that is killed between launches comes back too late for a cancel.
 - [tracer_killed_just_before_a_cancel](tracer_killed_just_before_a_cancel.md): A tracer that was killed just before `scancel` took the last steps.
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.

@@ -9,6 +9,6 @@ kill alone costs nothing. The changelog says that a killed tracer is back within
 **Cause** `Launchers::notice` hurries only once in 10 s (`hurried_at_`), whichever host it is. The second host waits for
 `kRevive` and then for the step that asks which nodes live.
 
-**Still open.**
+**Fix** The launcher is hurried once for each host in 10 s, and once a second in all. `ComeAtOnceForAFurtherKilledHost` checks that.
 
-**Test** `launch/second_killed_tracer_is_revived_late`, which is expected to fail.
+**Test** `launch/second_killed_tracer_is_revived_late`.

@@ -9,6 +9,6 @@ launch costs nothing. The changelog says that a killed tracer is back within abo
 **Cause** `Coordinator::misses_a_killed_host` counts only hosts that have unsaved rows, and a dead host tells of no new
 ones. So it waits to be missed, and then for `kRevive`.
 
-**Still open.**
+**Fix** Between launches, and while one lacks rings, any killed host may have rows, and is started again at once.
 
-**Test** `launch/tracer_killed_between_launches_is_revived_late`, which is expected to fail.
+**Test** `launch/tracer_killed_between_launches_is_revived_late`.

@@ -451,15 +451,11 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
 // A host that is lost cannot tell of a launch that begins on it. But Open MPI starts nothing if any
 // host is dead, so those that a running launch needs come first.
 std::vector<std::string> Coordinator::missed_hosts() const {
-  const auto lacks_rings = [&](const Launch& launch) {
-    return is_put_off(launch) ||
-           (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
-  };
   std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
     const Seats missed = crews_.missed_of(crew) | crews_.killed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
-  const bool needs_all = is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+  const bool needs_all = may_have_unknown_rings();
   if (application_ended_at_ || (!needs_all && !needed.empty())) return needed;
   std::vector<std::string> all = crews_.names_of([&](const std::string& name, const Crew& crew) {
     return crews_.missed_of(crew) | killed_with_rows(name);
@@ -468,9 +464,19 @@ std::vector<std::string> Coordinator::missed_hosts() const {
   return all;
 }
 
+bool Coordinator::may_have_unknown_rings() const {
+  const auto lacks_rings = [&](const Launch& launch) {
+    return is_put_off(launch) ||
+           (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
+  };
+  return is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+}
+
 Seats Coordinator::killed_with_rows(const std::string& crew) const {
   const Seats killed = crews_.killed_of(crews_.at(crew));
-  return killed.none() ? killed : killed & seats_with_unsaved_rows(crew);
+  if (killed.none() || (!application_ended_at_ && !terminated_at_ && may_have_unknown_rings()))
+    return killed;
+  return killed & seats_with_unsaved_rows(crew);
 }
 
 bool Coordinator::misses_a_killed_host() const {

@@ -73,7 +73,7 @@ class Coordinator final : public net::Node {
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
   // Those that are out of touch, and may have rows or yet get some.
   std::vector<std::string> missed_hosts() const;
-  // Some of those has rows that may not be saved, and its tracer has just been killed.
+  // Some of those may have rows that are not saved, and its tracer has just been killed.
   bool misses_a_killed_host() const;
   // How many of those that the launcher was to start have never joined.
   size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.tasks()); }
@@ -159,6 +159,7 @@ class Coordinator final : public net::Node {
   void call_roll();
   void call_roll_through_launches();
   Seats seats_with_unsaved_rows(const std::string& crew) const;
+  bool may_have_unknown_rings() const;  // On a host that has told of none.
   Seats killed_with_rows(const std::string& crew) const;
   void tend(uint32_t number);
   bool outlives_command(const Launch& launch) const;

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kManyLaunchers = 8;
 // Slurm allows a job only so many steps, 40,000 by default, and a script may need most of them.
 constexpr size_t kManyTries = 32;
+// Hosts may be killed one after another.
+constexpr net::Time kBetweenHurries = 1s;
 
 Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file,
                    const Arguments& command) {
@@ -70,7 +72,11 @@ void Launchers::tend(const std::optional<Arguments>& missed, bool application_ha
 // A dead host is not wanted during every launch, so it is remembered for a while.
 void Launchers::notice(const Arguments& missed, bool one_was_killed, net::Time now) {
   std::erase_if(missed_at_, [&](const auto& entry) { return now - entry.second > kVacancy; });
-  const bool is_urgent = one_was_killed && now >= hurried_at_ + kVacancy;
+  if (now >= hurried_at_ + kVacancy) hurried_for_.clear();
+  const auto is_further = [&](const std::string& host) { return !hurried_for_.contains(host); };
+  const bool is_urgent = one_was_killed && now >= hurried_at_ + kBetweenHurries &&
+                         std::ranges::any_of(missed, is_further);
+  if (is_urgent) hurried_for_.insert(missed.begin(), missed.end());
   bool is_news = is_urgent;
   for (const std::string& host : missed) is_news |= missed_at_.insert_or_assign(host, now).second;
   if (!is_news) return;

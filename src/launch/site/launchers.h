@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "launch/process/memory_file.h"
 #include "launch/protocol/timing.h"
@@ -66,6 +67,7 @@ class Launchers {
   size_t tries_ = 0;                            // Since a further host was missed.
   std::map<std::string, net::Time> missed_at_;  // When each last was.
   net::Time hurried_at_ = net::kAtOnce;
+  std::set<std::string> hurried_for_;  // Of late.
 };
 
 }  // namespace laggard::launch

@@ -42,6 +42,12 @@ TEST_F(Revivals, ComeAtOnceForAKilledHostButOnlyOnce) {
   }
 }
 
+TEST_F(Revivals, ComeAtOnceForAFurtherKilledHost) {
+  miss(0, 0s, {"n1"}, /*one_was_killed=*/true);
+  miss(0, 1s, {"n2"}, /*one_was_killed=*/true);
+  EXPECT_EQ(tries_, 2);
+}
+
 TEST_F(Revivals, ComeAsSoonBesideAHostThatHasLongBeenDead) {
   net::Time now = 0s;
   for (const bool is_killed : {false, true, true}) {
