@@ -10,5 +10,5 @@
 | A stranded host writes the trace if the kept rows make it whole | Carried over |
 | A brief word of a running host counts, and a host does not fall back on a lost watcher | Carried over |
 | One `srun torchrun` for each host | Written again |
-| The first root keeps away from the stores' racks | Still to do. By itself it made `LostHosts.DelayNoBlockForFiveSecondsAndRestartNobody` fail, with a block 10 s late, so it was taken out again |
+| The first root keeps away from the stores' racks | Left out. A root that is lost with a store costs no row, and `LostHosts` has saving resume within 5 s. By itself it made `LostHosts.DelayNoBlockForFiveSecondsAndRestartNobody` fail, with a block 10 s late, so it was taken out again |
 | Fewer control messages when a rack is cut off | Not needed: it mends no bug |

@@ -26,6 +26,9 @@ promised is that it is made once, that each rank's ticks add up to its life, and
 | Each holder passes on the segment's age | True to a message's delay, but again different for each reader |
 | The root saves one footing before any such ring is read, and sealing marks the ring | Chosen. It costs one record, and only in such a run |
 
+We also weighed a gap only where the calendar puts the host's start apart from the others'. But a host that begins late is the likeliest never to be answered, so that would mostly
+throw away right ticks, those of all ranks. It was not built.
+
 `tests/bugs/ticks/host_without_the_runs_clock_is_out_of_step.py` shows a wrong guess, and is expected to fail.
 
 ## Deaths

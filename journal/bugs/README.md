@@ -75,6 +75,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sealed_time_after_the_last_step_is_never_read](sealed_time_after_the_last_step_is_never_read.md): A given-back host's time after its last step was lost if the aggregators restarted.
 - [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): Each pause of the root began the wait for a hang anew.
 - [slow_steps_put_off_the_standby](slow_steps_put_off_the_standby.md): A lost host took the time of ten slow steps after the last.
+- [count_goes_to_the_tick_before](count_goes_to_the_tick_before.md): A count can be saved a tick early where a host's clock lay apart.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 

@@ -1,5 +1,6 @@
 // The clock's windows, from a real recorder on a clock that the test moves.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -175,6 +176,28 @@ TEST_F(TickTest, ACountLeavesTheTimeBeforeItForAToolToName) {
   recorder_->switch_outside(0, 1, now_ns);
   recorder_->step(false);
   EXPECT_THAT(values(*ring_cut_by({}), 0, 1), ElementsAre(Pair(3, 0)));
+}
+
+// The run's ticks end half way through the ring's own, as they may until its agent has come.
+TEST_F(TickTest, ACountInAStillPieceIsExpectedToGoToItsFirstTick) {
+  options_.max_regions = 3;
+  open_ring();
+  const int cells = recorder_->regions().find_or_add_count("cells");
+  Schedule schedule = ticks(kUsualTickLevel);
+  schedule.least_tick_level = kUsualTickLevel;
+  const auto ring = ring_cut_by(schedule);
+  spend(0, 20);
+  recorder_->begin(0, /*lasting=*/false);
+  now_ns = kStartNs + 1000 * kMs;
+  recorder_->add_count(cells, 7);
+  now_ns += 2000 * kMs;
+  recorder_->end(0);
+  schedule.first_end.ns = kStartNs + 640 * kMs;
+  ring->follow(schedule, now_ns);
+  ASSERT_GE(ring->status().steps, 2);
+  const std::vector<TestRow> rows = read_rows(*ring, 0, 2);
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows[0].ns.at(cells), 0), "7");
 }
 
 TEST_F(TickTest, TheMostRegionsLastThroughTwoMinutesOfTenStepsASecond) {

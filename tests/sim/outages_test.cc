@@ -70,6 +70,22 @@ TEST(Outage, ThatBeginsSecondsAfterTheLastStepIsExpectedToTakeThoseSeconds) {
   EXPECT_GE(saved / 1ms, 4000);
 }
 
+// One host is told the run's clock before an aggregator's steady clock jumps, and the other after.
+TEST(Outage, AcrossAJumpOfTheClockIsExpectedToLengthenTheRun) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.phases = {{Gait::kEqual, 7s}};
+  scenario.calendars_agree = false;
+  scenario.adapt = [](Program& program) { program.parts[1].ends_at = 3500ms; };
+  NamedRun run(0, scenario);
+  run.world.is_severed = [&](const Machine& from, const Machine&) {
+    return &from == run.deployment.agents[0] && run.world.now() < 8s;
+  };
+  run.world.run_until(4s);
+  run.deployment.root()->jump_clock(4s);
+  run.deployment.finish_run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run.trace().elapsed_ns() / 1e9, 7.5), "7.5");
+}
+
 TEST(Outage, ThatNeverEndsIsNotBlamedOnTheRingsThatItFills) {
   Scenario scenario = rows_on_two_hosts(600);
   scenario.adapt = [](Program& program) { program.stays[1] = {Stay::End::kLost, 10s}; };
