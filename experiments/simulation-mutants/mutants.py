@@ -33,13 +33,17 @@ MUTANTS = {
     "state-sync": ("store/slot_file.cc", "  disk_.sync(path_);", ""),
     "sealing": ("agent/sealing.cc", "has_unsealed_ = !sources.empty();", "sources.clear();"),
     "mask": ("query/presence.cc", "ends_[rank] = departure.step;", "ends_[rank] = kNoEnd;"),
+    "segment-unread": ("store/segment_shelf.cc", "failure.empty() && message.bytes().empty()",
+                       "message.bytes().empty()"),
+    "segment-settled": ("salvage/keeping_aggregator.cc", "done == kept.rings.size() &&", "is_owner &&"),
+    "segment-identity": ("salvage/keeping_aggregator.cc", "!is_of_this_run(kept.segment->origin())", "false"),
 }
 
 
-def try_seeds(program: Path, jobs: str) -> str:
+def try_seeds(program: Path, jobs: str, *flags: str) -> str:
     tried = 0
     for count in BATCHES:
-        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs],
+        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs, *flags],
                                 text=True, capture_output=True)
         seeds, failed = map(int, re.findall(r"\d+", result.stdout)[:2])
         tried += seeds
@@ -59,7 +63,8 @@ def main(folder: str, jobs: str = "8", *names: str) -> None:
         assert rule in original, f"{name} no longer matches {file}"
         source.write_text(original.replace(rule, replacement, 1))
         subprocess.run(["ninja", "-C", copy / "build", "-j", jobs, "simulation"], check=True, capture_output=True)
-        print(f"{name}: {try_seeds(copy / 'build' / 'simulation', jobs)}", flush=True)
+        flags = ["--segments"] if name.startswith("segment-") else []
+        print(f"{name}: {try_seeds(copy / 'build' / 'simulation', jobs, *flags)}", flush=True)
         source.write_text(original)
 
 
