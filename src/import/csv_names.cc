@@ -158,6 +158,13 @@ bool names_another_measure(const std::string& name) {
           std::ranges::count(kOtherMeasures, words.back()) > 0);
 }
 
+bool names_a_time_step(const std::string& name) {
+  std::vector<std::string> words = words_of(name);
+  std::erase_if(words, [](const std::string& word) { return ns_per_unit(word).has_value(); });
+  const std::string stem = boost::join(words, "");
+  return stem == "dt" || stem == "deltat" || stem == "timestep" || stem == "stepsize";
+}
+
 std::string remark_in(const std::string& name) {
   const size_t open = std::min(name.find(" ("), name.find(" ["));
   return open == name.npos ? "" : plain_name(name.substr(open));

@@ -28,6 +28,8 @@ bool names_the_total_of_a_part(const std::string& name);
 bool title_names_a_unit(std::string title);
 // Such as "step", "Iteration" or "timestep", which may enclose the other regions.
 bool names_a_whole_step(const std::string& name);
+// Such as "dt_s" or "Time step (ms)", which may be the model's own time.
+bool names_a_time_step(const std::string& name);
 // Such as "Total (s)" or "overall".
 bool has_word_total(const std::string& name);
 // Those too, but not "total_energy".

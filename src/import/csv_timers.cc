@@ -256,7 +256,9 @@ void TimerCheck::check_varies(const Column& column) const {
   const bool is_brief = column.sum_ns <= kRoundingOfSums * sum_of(columns_, [](const Column& of) {
                                            return of.sum_ns;
                                          });
-  if (measured == columns_.end() || is_brief || unit_of_timer(column.name)) return;
+  if (measured == columns_.end() || is_brief) return;
+  // A unit speaks for a timer, but the model's time step has one too.
+  if (unit_of_timer(column.name) && !names_a_time_step(column.name)) return;
   if (!is_fixed(column.in_step) && !is_fixed(column.of_rank)) return;
   doubt_timer(header_, column.name,
               fmt::format("it never differs between {}, unlike '{}'",

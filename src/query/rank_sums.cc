@@ -118,14 +118,39 @@ class Progress {
   std::vector<double> before_ = {0};  // For each window, and for the end.
 };
 
-// A rank that left early had no less work for that, so it goes by the part in which it ran.
+// In ticks, ranks that wait for less than a twentieth of their work each went at their own pace.
+bool ran_apart(const Trace& trace, const Selection& selection) {
+  const Range<size_t> blocks = trace.blocks(selection.steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    if (trace.block(block).cut() == Cut::kSteps) return false;
+  }
+  const auto total_ns = [&](RegionKind kind) {
+    Selection part = selection;
+    part.columns = filtered(indexes(trace.regions().size()),
+                            [&](size_t of) { return trace.regions()[of].kind == kind; });
+    const std::vector<double> sums_ns = sum_by_rank(trace, part);
+    return std::reduce(sums_ns.begin(), sums_ns.end());
+  };
+  return 20 * total_ns(RegionKind::kWait) < total_ns(RegionKind::kWork);
+}
+
+// A rank that left early had no less work for that, so it goes by the part in which it ran. Not so
+// one that went at its own pace and finished: it had done all of its work.
 void make_up_for_absence(const Trace& trace, const Selection& selection,
                          std::span<double> sums_ns) {
   if (trace.departures().empty()) return;
   const Progress progress(trace, trace.windows(selection.steps));
+  std::vector<bool> is_done(trace.ranks());
+  if (ran_apart(trace, selection)) {
+    for (const Departure& departure : trace.departures()) {
+      for (const RankRange& ranks : departure.ranks)
+        std::fill_n(is_done.begin() + ranks.first, ranks.count, !departure.died);
+    }
+  }
   for (size_t place = 0; const uint32_t rank : selection.rank_list()) {
     const double own = progress.of_rank(rank);
-    if (own < progress.whole()) sums_ns[place] *= own > 0 ? progress.whole() / own : 0;
+    if (own < progress.whole() && !is_done[rank])
+      sums_ns[place] *= own > 0 ? progress.whole() / own : 0;
     ++place;
   }
 }
