@@ -28,6 +28,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
+- [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
+- [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
+- [job_that_shrinks_loses_its_finished_launch](job_that_shrinks_loses_its_finished_launch.md): A job that shrinks right after a launch loses that launch's open block.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
@@ -38,6 +41,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [mixed_launch_stays_on_long_lived_stores](mixed_launch_stays_on_long_lived_stores.md): A mixed launch stays on long-lived stores as a sound run.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
@@ -71,6 +75,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
+- [returning_aggregator_leaves_the_run_open](returning_aggregator_leaves_the_run_open.md): A deadline that passed after the last rank freed rows, or left the run open.
+- [sealed_time_after_the_last_step_is_never_read](sealed_time_after_the_last_step_is_never_read.md): A given-back host's time after its last step was lost if the aggregators restarted.
+- [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): Each pause of the root began the wait for a hang anew.
+- [slow_steps_put_off_the_standby](slow_steps_put_off_the_standby.md): A lost host took the time of ten slow steps after the last.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 
@@ -439,6 +447,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
+- [cancel_of_a_suspended_job_loses_its_steps](cancel_of_a_suspended_job_loses_its_steps.md): A suspended job that is cancelled or requeued loses its open block, and leaves no trace.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
 - [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [cleared_shared_memory_loses_the_next_launch](cleared_shared_memory_loses_the_next_launch.md): Cleared shared memory loses the next launch.
@@ -510,6 +519,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
 - [late_host_costs_the_whole_trace](late_host_costs_the_whole_trace.md): Late host costs the whole trace.
+- [late_launch_plans_for_the_whole_job](late_launch_plans_for_the_whole_job.md): A launch that begins late plans its budget for the whole job's time.
 - [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
 - [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
@@ -562,6 +572,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_file_in_the_users_settings_gets_no_trace](rank_file_in_the_users_settings_gets_no_trace.md): Open MPI got no trace if the user's file of settings named a rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
+- [renamed_folder_leaves_the_trace_in_tmp](renamed_folder_leaves_the_trace_in_tmp.md): A script that renames its output folder leaves the trace among the node's temporary files.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
 - [retries_use_up_a_jobs_steps](retries_use_up_a_jobs_steps.md): Retries on a dead host could use up a job's steps.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
@@ -574,6 +585,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
+- [second_copy_lacks_the_kept_rows](second_copy_lacks_the_kept_rows.md): The "second copy" of a trace that was completed from kept rows lacks those steps.
 - [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
@@ -595,6 +607,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
+- [status_calls_a_finished_launch_stuck](status_calls_a_finished_launch_stuck.md): `status` calls a job's finished launch stuck.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
@@ -609,6 +622,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
+- [two_lost_spare_nodes_stop_saving_on_sound_stores](two_lost_spare_nodes_stop_saving_on_sound_stores.md): Two lost spare nodes stop saving for good, though the long-lived stores are sound.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
 - [two_python_scripts_are_one_group](two_python_scripts_are_one_group.md): Two Python scripts were one group.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
