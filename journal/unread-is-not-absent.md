@@ -28,11 +28,11 @@ the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before they go.
 `simulation --segments` gives a host back in every seed. Reads of segments are slow, fail or find damage, half of the seeds
 have a second job's segments on the stores, and in a third the aggregators die before the first record. It notices each rule's loss:
 
-| Taken out | Seeds that fail, of 320 |
+| Taken out ([the mutants](../experiments/simulation-mutants)) | Seeds that fail, of 320 |
 |---|---|
-| A store keeps a segment that it could not read | 4 |
-| A segment goes only once it is settled | 40 |
-| A segment's identity is checked | 9 |
+| A store keeps a segment that it could not read | 5 |
+| A segment goes only once it is settled | 35 |
+| A segment's identity is checked | 10 |
 
 Of its first 10,000 seeds, two found [a loss](bugs/new_schedule_gives_up_a_slow_segment.md), three a blind spot of the check
 (deaths in the ticks after a gap), and one a run's length that is a second off after an aggregator's clock has jumped (55008187).

@@ -12,7 +12,7 @@ BATCHES = (100, 900, 5000)
 
 # The file under src, a piece of it, and what takes its place.
 MUTANTS = {
-    "fencing": ("store/replica.cc", "if (ask.epoch() < promise_) return;", ""),
+    "fencing": ("store/replica.cc", "ask.epoch() < promise_ || ", ""),
     "adoption": ("store/proposer.cc", "!= chosen.records() + 1) continue;", "+ 1 > 0) continue;"),
     "highest-vote": ("store/proposer.cc", "vote().epoch() > voter", "vote().epoch() < voter"),
     "two-votes": ("store/proposer.cc", "!quorum.two(voted)", "!any_status(voted)"),
@@ -24,10 +24,10 @@ MUTANTS = {
     "recovery": ("store/store.cc", "(replica == nullptr || replica->recovered())", "true"),
     "both-peers": ("store/membership.cc", "confirmed(others_[0]) && confirmed", "confirmed(others_[0]) || confirmed"),
     "merged-promises": ("store/replica.cc",
-                        "promise_ = std::max(promise_, state.promised());\n  must_match_.at(peer) = state;",
-                        "must_match_.at(peer).emplace(state).clear_promised();"),
-    "merged-votes": ("store/replica.cc", "must_match_.at(peer) = state;",
-                     "must_match_.at(peer).emplace(state).clear_vote();"),
+                        "    promise_ = std::max(promise_, entry.state().promised());\n  must_match_.at(peer) = entry;",
+                        "{}\n  must_match_.at(peer).emplace(entry).mutable_state()->clear_promised();"),
+    "merged-votes": ("store/replica.cc", "must_match_.at(peer) = entry;",
+                     "must_match_.at(peer).emplace(entry).mutable_state()->clear_vote();"),
     "log-sync": ("store/run_files.cc", "    disk_.sync(log_);\n    if", "    if"),
     "folder-sync": ("store/run_files.cc", "    if (offset == 0) disk_.sync(kRunsFolder);\n  }", "  }"),
     "state-sync": ("store/slot_file.cc", "  disk_.sync(path_);", ""),

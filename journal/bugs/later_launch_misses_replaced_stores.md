@@ -12,6 +12,7 @@ cluster file once.
 **Fix** The coordinator keeps its own directory (`LastingStores`), asks the stores once a second while no launch runs,
 and gives each new launch what it knows. That costs each store one small message a second for each such job. A
 coordinator that takes over from a dead one knows only the cluster file and what it recalls of earlier launches, so one
-of those addresses must still work.
+of those addresses must still work. It starts within seconds, which is less than three replacements take.
 
-**Test** `tests/bugs/launch/later_launch_misses_replaced_stores.py`.
+**Test** `tests/bugs/launch/later_launch_misses_replaced_stores.py`, and
+`tests/bugs/launch/successor_misses_replaced_stores.py` after `run` has died.

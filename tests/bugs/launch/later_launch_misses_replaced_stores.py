@@ -10,28 +10,7 @@ Trigger: between two launches the three stores are replaced one after another, a
 Cause: only a running launch's watchers asked where the stores were, and `run` read the cluster file once.
 """
 
-import shutil
-import time
+from lib.replacing import replace_between_launches
+from lib.stores import CONTROL, main
 
-from lib.replacing import replace_in_turn
-from lib.stores import CONTROL, Stores, main, wait_until
-
-STEPS = 50
-
-
-def case(laggard):
-    stores = Stores(laggard)
-    launch = f"{laggard.build_program()} 2 {STEPS} -1 5"
-    stores.start_job(["sh", "-c", f"{launch}; while [ ! -e next ]; do sleep 0.1; done; {launch}"])
-    wait_until(lambda: stores.listing("run").get("tide", {}).get("state") == "ended", 30, "the first launch's end")
-    time.sleep(6)  # Until its roles have gone.
-    moved = replace_in_turn(stores, *range(2 if CONTROL else 3))
-    shutil.copy(moved.file, stores.file)
-    open("a/next", "w").close()
-    wait_until(lambda: moved.saved("tide.launch2") == STEPS, 20)
-    print(open("a/run.txt").read())
-    saved = moved.saved("tide.launch2")
-    return saved == STEPS, f"expected the second launch's {STEPS} steps on the stores; came {saved}"
-
-
-main(case)
+main(lambda laggard: replace_between_launches(laggard, 2 if CONTROL else 3))
