@@ -12,7 +12,7 @@ BATCHES = (100, 900, 5000)
 
 # The file under src, a piece of it, and what takes its place.
 MUTANTS = {
-    "fencing": ("store/replica.cc", "if (ask.epoch() < promise_) return;", ""),
+    "fencing": ("store/replica.cc", "ask.epoch() < promise_ || ", ""),
     "adoption": ("store/proposer.cc", "!= chosen.records() + 1) continue;", "+ 1 > 0) continue;"),
     "highest-vote": ("store/proposer.cc", "vote().epoch() > voter", "vote().epoch() < voter"),
     "two-votes": ("store/proposer.cc", "!quorum.two(voted)", "!any_status(voted)"),
@@ -24,22 +24,26 @@ MUTANTS = {
     "recovery": ("store/store.cc", "(replica == nullptr || replica->recovered())", "true"),
     "both-peers": ("store/membership.cc", "confirmed(others_[0]) && confirmed", "confirmed(others_[0]) || confirmed"),
     "merged-promises": ("store/replica.cc",
-                        "promise_ = std::max(promise_, state.promised());\n  must_match_.at(peer) = state;",
-                        "must_match_.at(peer).emplace(state).clear_promised();"),
-    "merged-votes": ("store/replica.cc", "must_match_.at(peer) = state;",
-                     "must_match_.at(peer).emplace(state).clear_vote();"),
+                        "    promise_ = std::max(promise_, entry.state().promised());\n  must_match_.at(peer) = entry;",
+                        "{}\n  must_match_.at(peer).emplace(entry).mutable_state()->clear_promised();"),
+    "merged-votes": ("store/replica.cc", "must_match_.at(peer) = entry;",
+                     "must_match_.at(peer).emplace(entry).mutable_state()->clear_vote();"),
     "log-sync": ("store/run_files.cc", "    disk_.sync(log_);\n    if", "    if"),
     "folder-sync": ("store/run_files.cc", "    if (offset == 0) disk_.sync(kRunsFolder);\n  }", "  }"),
     "state-sync": ("store/slot_file.cc", "  disk_.sync(path_);", ""),
     "sealing": ("agent/sealing.cc", "has_unsealed_ = !sources.empty();", "sources.clear();"),
     "mask": ("query/presence.cc", "ends_[rank] = departure.step;", "ends_[rank] = kNoEnd;"),
+    "segment-unread": ("store/segment_shelf.cc", "failure.empty() && message.bytes().empty()",
+                       "message.bytes().empty()"),
+    "segment-settled": ("salvage/keeping_aggregator.cc", "done == kept.rings.size() &&", "is_owner &&"),
+    "segment-identity": ("salvage/keeping_aggregator.cc", "!is_of_this_run(kept.segment->origin())", "false"),
 }
 
 
-def try_seeds(program: Path, jobs: str) -> str:
+def try_seeds(program: Path, jobs: str, *flags: str) -> str:
     tried = 0
     for count in BATCHES:
-        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs],
+        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs, *flags],
                                 text=True, capture_output=True)
         seeds, failed = map(int, re.findall(r"\d+", result.stdout)[:2])
         tried += seeds
@@ -59,7 +63,8 @@ def main(folder: str, jobs: str = "8", *names: str) -> None:
         assert rule in original, f"{name} no longer matches {file}"
         source.write_text(original.replace(rule, replacement, 1))
         subprocess.run(["ninja", "-C", copy / "build", "-j", jobs, "simulation"], check=True, capture_output=True)
-        print(f"{name}: {try_seeds(copy / 'build' / 'simulation', jobs)}", flush=True)
+        flags = ["--segments"] if name.startswith("segment-") else []
+        print(f"{name}: {try_seeds(copy / 'build' / 'simulation', jobs, *flags)}", flush=True)
         source.write_text(original)
 
 
