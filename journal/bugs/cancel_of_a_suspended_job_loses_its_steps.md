@@ -10,6 +10,7 @@ docs/running.md promises every whole step for `scancel` and preemption.
 on which nothing is saved or kept. The rows stay in the nodes' rings, which nobody reads.
 
 **Fix** In a batch job the hosts catch SIGTSTP, and for 3 s have the root save every whole step. `close` on the stores' folders then has them all.
+The agents catch it too, and send their rows at once: waiting for their beat lost up to three steps in two of three runs.
 Writing the trace itself was rejected: gang scheduling suspends a job every 30 s, and the file may have a gigabyte.
 
 **Cost** Each suspension ends a block early.

@@ -85,6 +85,10 @@ void Agent::on_stop_request() {
   leaving_.flush_all_steps(newcomers_, streams_);
 }
 
+void Agent::hurry() {
+  for (auto& [tile, stream] : streams_) stream.cadence.hurry();
+}
+
 bool Agent::done() const {
   return has_nothing_to_keep() || (plan_.ended() && sealing_.has_handed_over()) ||
          (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());

@@ -12,6 +12,7 @@
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "launch/process/process.h"
+#include "launch/process/signals.h"
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
@@ -64,9 +65,21 @@ class EndAwareAgent final : public tree::Agent {
               paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
               keeper_for(cluster, flags)),
         io_(io),
-        cluster_(cluster) {}
+        cluster_(cluster) {
+    if (cluster.supervisor.empty()) return;
+    signals_.emplace().note_suspensions();
+    io.wake_on(launch::SignalCatcher::kEcho);
+  }
+
+  net::Time idle_until() const override {
+    return is_being_suspended() ? net::kAtOnce : Agent::idle_until();
+  }
 
   void on_tick() override {
+    if (is_being_suspended()) {  // Its supervisor is about to have all whole steps saved.
+      signals_->take();
+      hurry();
+    }
     if (*answer_ == Answer::kEndedWithoutRows) hear_of_end_without_rows();
     Agent::on_tick();
     if (unanswered_for() < kFirstQuestion) next_question_ = kFirstQuestion;
@@ -111,8 +124,12 @@ class EndAwareAgent final : public tree::Agent {
   enum class Answer { kOpen, kEnded, kEndedWithoutRows };
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
 
+  // Its supervisor has blocked all other signals.
+  bool is_being_suspended() const { return signals_ && signals_->has_news(); }
+
   net::EventLoop& io_;
   const net::Cluster& cluster_;
+  std::optional<launch::SignalCatcher> signals_;
   net::Time next_question_ = kFirstQuestion;
   const std::shared_ptr<std::atomic<Answer>> answer_ = std::make_shared<std::atomic<Answer>>();
 };

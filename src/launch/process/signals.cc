@@ -44,7 +44,13 @@ SignalCatcher::SignalCatcher() {
 
 SignalCatcher::~SignalCatcher() { stop_catching_signals(); }
 
-void SignalCatcher::note_suspensions() { start_catching(SIGTSTP); }
+void SignalCatcher::note_suspensions() {
+  start_catching(SIGTSTP);
+  sigset_t both;
+  sigemptyset(&both);
+  for (const int number : {SIGTSTP, kEcho}) sigaddset(&both, number);
+  pthread_sigmask(SIG_UNBLOCK, &both, nullptr);
+}
 
 std::vector<int> SignalCatcher::take() {
   news = false;

@@ -21,7 +21,7 @@ class SignalCatcher {
   SignalCatcher& operator=(const SignalCatcher&) = delete;
   ~SignalCatcher();
 
-  // From now on SIGTSTP is noted too.
+  // From now on SIGTSTP is noted too, even if it was blocked.
   void note_suspensions();
   // Those since the last call.
   std::vector<int> take();

@@ -7,6 +7,7 @@ Trigger: `scontrol suspend` before `scancel`. CONTROL=1 resumes the job in betwe
 Cause: Slurm ends a suspended job with SIGKILL alone. Its only warning is the SIGTSTP 2 s before the stop, on which
 nothing is saved or kept.
 """
+# cores: own
 import glob
 
 from lib.batch_jobs import saved_steps, what_run_said
