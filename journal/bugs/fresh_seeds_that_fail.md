@@ -1,6 +1,7 @@
 # Fresh seeds of the simulation that still fail
 
 **Found by** 10,000 fresh seeds each of the usual kind, `--rough` and `--timed`, and about 5,000 of `--counts`. One, 27, none and 12 failed.
+A later 10,000 of `--segments`, from 71000000, had four.
 A seed's run changes with the code, so these may not repeat.
 
 | Seeds | It says | Judged |
@@ -8,11 +9,16 @@ A seed's run changes with the code, so these may not repeat.
 | `--rough` 562200353 and 21 more | A gap is falsely `out_of_reach` | The product: salvage took rows that a full ring dropped for freed ones. Since mended |
 | 562100449 | Steps came from nowhere | The product: segments were 1.5 s late, so a run without steps was saved as one step. No value is wrong |
 | `--segments` 55008187 | A run of 6.8 s is saved as 7.8 s | The product, after an aggregator's steady clock jumped by 4 s. Not traced |
-| `--segments` 57009034 | The run does not end | The product, once in 10,000. Not traced |
-| `--rough` 562200531 | A gap is falsely `ring_full` | Not traced |
-| `--rough` 562204149 | The run is wrongly called interrupted | Not traced. It has a deadline of 5 s |
-| `--rough` 562203855 and two more, `--segments` 56000782 | The gap of an unseen death is too long | Probably the checker, which misses a later death in the same gap, or longer ticks after it |
+| `--segments` 57009034 | The run does not end | The product. [Since mended](root_falls_back_for_ever.md) |
+| `--rough` 562200531, `--segments` 71008282 | A gap is falsely `ring_full` | The product. In both, a root changed the schedule after a gap and died before it had saved a step of the new one. The rings seem to have freed time that its successor wanted |
+| `--rough` 562204149 | The run is wrongly called interrupted | The product, with a deadline of 5 s. After all aggregators restarted, both agents held their rings back for 10 s, as they do when they doubt the run's clock, and the root gave up at that moment. The rows were kept for `close --out` |
+| `--rough` 562203855 and two more | The gap of an unseen death is too long | Probably the checker, which misses a later death in the same gap, or longer ticks after it |
+| `--segments` 56000782 | The same | The checker: the gap is the run's last, and the 658 ms are those until another rank's death |
+| `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md) |
+| `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart |
 | `--counts` 562401045 and ten more | Cells are missing | Probably the checker: the two that were looked at have tiny budgets, which give up counts first |
-| `--counts` 562400635 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before |
+| `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before |
 
 **Fix** None for the others. No checker was loosened for them.
+
+**Test** `simulation.open_seed_55008187` is expected to fail.

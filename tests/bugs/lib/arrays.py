@@ -15,5 +15,7 @@ def saves_array(laggard, stores, names):
     for job in jobs:
         job.wait(70)
     saved = sum(stores.saved(run) == 50 for run in stores.listing("run"))
-    told = sum("stores of its own" in open(log).read() for log in glob.glob("j*/run.txt"))
+    said = [open(log).read() for log in glob.glob("j*/run.txt")]
+    print(*said, sep="\n")
+    told = sum("stores of its own" in text for text in said)
     return saved == len(jobs), f"expected {len(jobs)} runs on the stores; came {saved}, and {told} jobs went elsewhere"
