@@ -8,7 +8,7 @@ Cause: one host may have two names, so unknown names part two launches only besi
 """
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, torchrun
+from lib.batch_jobs import saved_steps, twin_torchruns
 from lib.launcher import CONTROL, main, need
 
 
@@ -16,12 +16,7 @@ def scenario(site):
     for host in site.hosts:
         Path(f"hosts.{host}").write_text(Path("hosts").read_text() + "192.0.2.10 fast-0\n192.0.2.12 fast-2\n")
         site.must(f"./rsh {host} mount --bind $PWD/hosts.{host} /etc/hosts")
-    Path("worker").write_text("""touch up.$(hostname); until [ $(ls up.* | wc -l) = 4 ]; do sleep 0.05; done
-        exec ./stepper 80 100""")
-    Path("script").write_text("".join(
-        f"sh on n{2 * job + node} COUNTS=$PWD/count{job} {torchrun()} --nnodes 2 --node-rank {node} --nproc-per-node 1 "
-        f"--master-addr {'n' if CONTROL else 'fast-'}{2 * job} --no-python sh worker &\n"
-        for job in (0, 1) for node in (0, 1)) + "wait")
+    Path("script").write_text(twin_torchruns(*(("n0", "n2") if CONTROL else ("fast-0", "fast-2"))))
     print(site.sh(f"$L run --out t.lag {site.reach_hosts()} -- bash script")[1])
     need(site.whole_steps("count0", 2) == site.whole_steps("count1", 2) == 80, "the jobs did not run")
     came = saved_steps(site)
