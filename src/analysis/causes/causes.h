@@ -106,6 +106,10 @@ bool share_a_region(const Finding& load, const Finding& set);
 // back. Returns the imbalance that is in none of them.
 Leftover price(const Replay& all, std::vector<Cause>& causes);
 
+// Two large sets that are each heavy in a region of their own have different jobs, as the stages of
+// a pipeline do. Whether one can take on the other's work is not known.
+bool has_a_counterpart(const Cause& cause, std::span<const Cause> all);
+
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);
 

@@ -75,10 +75,12 @@ bool are_all_named(const Finding& stalls, std::span<const Finding> all) {
 // A schedule that does not fit leaves waiting all over a pipeline. A link is slow on whole hosts,
 // and not just in the ticks that follow a stall.
 bool is_a_misfit(const Replay& replay, const Finding& link) {
-  return link.kind == Kind::kSlowCommunication && replay.model().pipeline() &&
-         !replay.reproduces_waits() && !replay.trace.hosts().of_rank.empty() &&
-         (link.shape == Shape::kScattered ||
-          2 * on_whole_hosts(replay.trace, link.ranks).size() < link.ranks.size());
+  if (link.kind != Kind::kSlowCommunication || !replay.model().pipeline() ||
+      replay.trace.hosts().of_rank.empty())
+    return false;
+  const size_t served = on_whole_hosts(replay.trace, link.ranks).size();
+  if (replay.reproduces_waits()) return served == 0 && replay.series.in_ticks();
+  return link.shape == Shape::kScattered || 2 * served < link.ranks.size();
 }
 
 // Where one rank's work sets the pace of ticks, the others are out of step behind it. They then
@@ -98,15 +100,22 @@ bool waits_for_a_load(const Replay& replay, const Finding& link, std::span<const
   if (link.kind != Kind::kSlowCommunication || link.ranks.size() == 1) return false;
   const bool lasts = link.steps.count >= kNearlyWhole * replay.series.steps.count;
   if (lasts && may_share_a_link(replay.trace, link.ranks)) return false;
+  const auto is_others_load = [&](const Finding& of) {
+    return (of.kind == Kind::kOverloaded || of.kind == Kind::kSlowHost) &&
+           kNearlyAlways * link.excess_ns < of.excess_ns &&
+           std::ranges::none_of(of.ranks, [&](uint32_t rank) { return link.names(rank); });
+  };
+  // Several loads may follow one another.
+  const auto spells = merged(mapped(filtered(all, [&](const Finding& of) {
+    return is_others_load(of) && of.steps.within(link.steps).count >= kNotablyLess * of.steps.count;
+  }), &Finding::steps));
+  if (sum_of(spells, [&](StepRange of) { return of.within(link.steps).count; }) >= kNearlyWhole * link.steps.count) return true;
   return std::ranges::any_of(all, [&](const Finding& of) {
     // Another cause may hide the start of that waiting, but no link mends just as a load goes.
     const bool end_together =
         link.steps.end() == of.steps.end() && of.steps.end() < replay.series.steps.end();
-    return (of.kind == Kind::kOverloaded || of.kind == Kind::kSlowHost) &&
-           link.steps.within(of.steps).count >=
-               kNotablyLess * std::max(link.steps.count, end_together ? 0 : of.steps.count) &&
-           kNearlyAlways * link.excess_ns < of.excess_ns &&
-           std::ranges::none_of(of.ranks, [&](uint32_t rank) { return link.names(rank); });
+    return is_others_load(of) && link.steps.within(of.steps).count >=
+               kNotablyLess * std::max(link.steps.count, end_together ? 0 : of.steps.count);
   });
 }
 

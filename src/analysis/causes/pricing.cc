@@ -260,6 +260,19 @@ std::vector<Price> price_as_read(Replay replay, std::span<const Cause> causes,
 
 }  // namespace
 
+bool has_a_counterpart(const Cause& cause, std::span<const Cause> all) {
+  const Finding& own = cause.finding;
+  const auto is_large = [&](const Finding& of) {
+    return of.kind == Kind::kOverloaded && of.column && cause.peers != nullptr &&
+           3 * of.ranks.size() > cause.peers->ranks.size();
+  };
+  return is_large(own) && std::ranges::any_of(all, [&](const Cause& other) {
+           const Finding& of = other.finding;
+           return other.peers == cause.peers && is_large(of) && of.column != own.column &&
+                  std::ranges::none_of(of.ranks, [&](uint32_t rank) { return own.names(rank); });
+         });
+}
+
 bool may_be_rhythm(const Replay& replay, const Finding& finding) {
   return replay.series.in_ticks() &&
          (finding.kind == Kind::kMovingLoad ||
@@ -298,6 +311,7 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
   for (size_t i = 0; i < causes.size(); ++i) {
     if (may_be_rhythm(all, causes[i].finding) || may_be_anothers(all, causes[i].finding))
       prices[i].in_turn.least_ns = 0;
+    if (has_a_counterpart(causes[i], causes)) prices[i].dealt_out.least_ns = 0;
   }
   share_doubt(all, prices);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
@@ -16,6 +17,8 @@ namespace {
 // away.
 constexpr size_t kMostEras = 8;
 constexpr size_t kEnoughPoints = 16'384;
+// One step more or less leaves so many even.
+constexpr size_t kLeastStepsOfEra = 24;
 // Reweighted least squares come close to the least absolute misses in so many rounds.
 constexpr int kRounds = 24;
 // A count must take away so many typical misses, which chance does not. A slow rank misses in every
@@ -282,6 +285,20 @@ bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const 
   return 2 * std::ranges::count_if(some, is_filled) > std::ssize(some);
 }
 
+// A count that is set falls into the tick in which its step ends, so an era of ticks has the count
+// of one step more or less than it has the time of.
+size_t most_eras(const CountSample& counts, const Peers& peers, std::span<const size_t> planes) {
+  if (!counts.input.series.in_ticks()) return planes.size();
+  size_t steps = 0;
+  for (const size_t count : indexes(counts.counts())) {
+    if (counts.input.trace.counts()[count] == kBytesSent) continue;
+    steps = std::max<size_t>(steps, largest(mapped(peers.few, [&](uint32_t rank) -> float {
+      return std::ranges::count_if(planes, [&](size_t of) { return counts.line(of, count)[rank] > 0; });
+    })));
+  }
+  return steps >= kNearlyWhole * planes.size() ? planes.size() : std::max<size_t>(steps / kLeastStepsOfEra, 1);
+}
+
 }  // namespace
 
 std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers) {
@@ -299,7 +316,7 @@ std::span<const size_t> common_planes(const CountSample& counts, const Peers& pe
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const query::Trace& trace = counts.input.trace;
   const std::span all = common_planes(counts, peers);
-  const size_t eras = std::min({all.size(), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
+  const size_t eras = std::min({most_eras(counts, peers, all), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
   const bool is_busy = fills_ticks(counts, peers, all);
   const auto era = [&](size_t i) {
     return all.first((i + 1) * all.size() / eras).subspan(i * all.size() / eras);

@@ -16,6 +16,8 @@ using Kind = Finding::Kind;
 constexpr double kDealtOutLess = 0.95;
 // Less than this share of the run is no saving, and no difference between two.
 constexpr double kLeastTold = 0.005;
+// So wide a range comes from a model that does not fit, whose foot is no surer than the rest.
+constexpr double kLeastFootTold = 0.18;
 
 std::string share_text(const Report& report, double ns) {
   return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
@@ -26,7 +28,7 @@ std::string saving_text(const Report& report, const Saving& saving) {
   const auto [ns, least_ns, most_ns] = saving;
   if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * report.series.wall_ns)
     return share_text(report, ns);
-  if (least_ns < kLeastFoot * most_ns) return "at most " + share_text(report, most_ns);
+  if (least_ns < kLeastFootTold * most_ns) return "at most " + share_text(report, most_ns);
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
 

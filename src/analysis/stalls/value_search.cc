@@ -36,16 +36,18 @@ constexpr size_t kRanksPerSpared = 10;
 // Load is borne by many if by one rank in so many, and moves on by up to so many ranks at a time.
 constexpr int kRanksPerBearer = 6;
 constexpr size_t kNextDoor = 2;
+// Its edge shows there within so many runs of the region.
+constexpr ptrdiff_t kRunsNextDoor = 3;
 
 // One group's levels in one chapter.
 class GroupSearch {
  public:
   GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps,
-              uint32_t format)
-      : planes_(planes),
+              const query::Trace& trace)
+      : regions_(trace.regions()), planes_(planes),
         levels_(levels),
         steps_(steps),
-        writer_knew_load_(format >= kFirstFormatThatKnowsLoad),
+        writer_knew_load_(trace.format_version() >= kFirstFormatThatKnowsLoad),
         swells_(levels.columns.size()),
         loads_(mapped(levels.columns,
                       [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
@@ -58,7 +60,7 @@ class GroupSearch {
       if (excursion.planes.count > kBriefSteps) add_spells(excursion, true, spells);
     }
     append(spells, flattened(query::parallel_map(levels_.columns.size(), [&](size_t column) {
-             return crowds_in_slow_steps(column);
+             return flattened<Spell>({crowds_in_slow_steps(column), stalls_in_rare_function(column)});
            })));
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
@@ -152,6 +154,31 @@ class GroupSearch {
     return all;
   }
 
+  // Work in a region that a rank otherwise skips is the program's own, if the program named it. But
+  // samples name whatever function a stall happens to be in, so there the rank's total work decides.
+  std::vector<Spell> stalls_in_rare_function(size_t column) const {
+    if (levels_.columns[column].empty() || !regions_[column].is_sampled_work()) return {};
+    const auto ran = filtered(indexes(planes_.size()), [&](size_t of) { return sum_ns(column, of) > 0; });
+    if (ran.size() * kSideSteps > planes_.size()) return {};
+    const auto total_ns = [&](size_t plane, size_t place) {
+      return sum_of(indexes(levels_.columns.size()), [&](size_t of) { return levels_.ns(of, plane, place); });
+    };
+    std::vector<Spell> found;
+    for (const size_t plane : ran) {
+      const Plane& own = planes_[plane];
+      if (plane == 0 || plane + 1 == planes_.size() || !steps_.contains(own.step) || !own.has_lists()) continue;
+      const std::span slowest = own.tally(column).slowest();
+      for (const auto& [rank, ns] : slowest.first(std::min(slowest.size(), levels_.ranks.size() / 2))) {
+        if (!std::ranges::binary_search(levels_.ranks, rank) || ns < kLikeness * slowest.back().ns) continue;
+        const size_t place = levels_.place_of(rank);
+        const double usual_ns = std::max(total_ns(plane - 1, place), total_ns(plane + 1, place));
+        if (ns >= (kSevereRatio - 1) * usual_ns && total_ns(plane, place) >= kSevereRatio * usual_ns)
+          found.push_back({{own.step, 1}, rank, static_cast<uint32_t>(column), ns});
+      }
+    }
+    return found;
+  }
+
   // One for each run of steps without a gap.
   void add_spells(const Excursion& of, bool without_spikes, std::vector<Spell>& spells) {
     if (!steps_.contains(planes_[of.planes.first].step)) return;
@@ -196,7 +223,7 @@ class GroupSearch {
   }
 
   // In a region that skips steps, load may pass over a rank in one or two of its runs. It is then
-  // next door in the run before or after, and many ranks bear as much in both.
+  // next door just before or after, and many ranks bear as much in the runs on both sides.
   bool is_edge_of_seldom_load(const Spell& spell) const {
     const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
     const Range<size_t> own = planes_of(spell);
@@ -207,13 +234,18 @@ class GroupSearch {
     const auto first = std::ranges::lower_bound(near, own.first);
     const auto end = std::ranges::lower_bound(near, own.end());
     if (first == end) return false;
-    const double ns = 1.0 * spell.ns / (end - first);
-    const double rise_ns = 1.0 * (spell.ns - spell.usual_ns) / (end - first);
+    const size_t place = levels_.place_of(spell.rank);
+    // Summed windows spread a time over all of their steps.
+    const double ns = std::ranges::min(mapped(std::span(first, end), [&](size_t of) {
+      return planes_[of].has_lists() && planes_[of].tolerance_ns(spell.column)
+                 ? 1.0 * spell.ns / (end - first)
+                 : levels_.ns(spell.column, of, place);
+    }));
+    const double rise_ns = ns * (1 - 1 / spell.ratio());
     std::vector<size_t> sides(first - (first == near.begin() ? 0 : 1), first);
     if (end != near.end()) sides.push_back(*end);
     const size_t ranks = levels_.ranks.size();
     const auto is_next_door = [&](size_t plane) {
-      const size_t place = levels_.place_of(spell.rank);
       return std::ranges::any_of(
           indexes(place - std::min(place, kNextDoor), std::min(place + kNextDoor + 1, ranks)),
           [&](size_t other) {
@@ -230,7 +262,9 @@ class GroupSearch {
                                    }) >=
              std::ssize(levels_.ranks);
     };
-    return std::ranges::any_of(sides, is_next_door) && std::ranges::all_of(sides, is_borne);
+    const auto nearest = std::span(first - std::min(first - near.begin(), kRunsNextDoor),
+                                   end + std::min(near.end() - end, kRunsNextDoor));
+    return std::ranges::any_of(nearest, is_next_door) && std::ranges::all_of(sides, is_borne);
   }
 
   bool is_load(const Spell& spell) {
@@ -443,6 +477,7 @@ class GroupSearch {
     return swells_[column][plane / kBriefSteps];
   }
 
+  std::span<const Region> regions_;
   std::span<const Plane> planes_;
   const DecodedLevels& levels_;
   StepRange steps_;
@@ -497,7 +532,7 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
         open_planes(trace, trace.blocks(chapters[index].seen), attempts);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
       for (const DecodedLevels& group : decode_levels(trace, planes, tiles, attempts))
-        GroupSearch(planes, group, chapters[index].steps, trace.format_version())
+        GroupSearch(planes, group, chapters[index].steps, trace)
             .find(stored, found);
     }
     return found;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
@@ -228,15 +229,6 @@ class Finder {
     return sum_in(lines, columns);
   }
 
-  // Pipelines that differ in speed make a ladder too, which the wait that joins them takes up
-  // exactly. Stages stay apart until the step's last wait.
-  bool is_levelled_by_joining(const Ladder& ladder, size_t waits) const {
-    if (waits + 1 >= roles_.slack.size()) return false;
-    const Line ends = by_stage(ladder.pipeline, heads_of(ladder.pipeline, sample_.ranks()),
-                               ends_after(means_, roles_.slack.size() - 1));
-    return largest(ends) - std::ranges::min(ends) < kLargeLoss * ladder.ns;
-  }
-
   // Every second rung is a ladder too, and so are those of other pipelines, further apart. One
   // with more stages than there are is rough, since some of its ranks share a stage.
   std::vector<Ladder> find_ladders(size_t waits) const {
@@ -247,8 +239,7 @@ class Finder {
       // A single row of ranks may as well be the queue at a lock.
       if (stages > kMostStages || stages == sample_.ranks()) continue;
       const Ladder ladder = ladder_of({stages, stride}, ends);
-      if (ladder.ns > kLeastExcess * step_ns_ && !is_levelled_by_joining(ladder, waits) &&
-          shortest_ns > kLeastFilling * ladder.ns)
+      if (ladder.ns > kLeastExcess * step_ns_ && shortest_ns > kLeastFilling * ladder.ns)
         all.push_back(ladder);
     }
     std::vector<Ladder> even = filtered(all, [&](const Ladder& of) {
@@ -478,7 +469,14 @@ class Finder {
         filtered(all_but({}, totals.size()), [&](uint32_t of) { return totals[of] > least_ns; });
 
     // Widened windows hide stalls, and then all who waited for them seem to stay on.
-    if (2 * ranks.size() > totals.size()) return;
+    const bool is_widened = has_widened_windows(input_.trace, input_.series.steps);
+    if (2 * ranks.size() > (is_widened ? kNearlyWhole : 1) * totals.size()) return;
+    // Whole pipelines that span many hosts wait for a slower one.
+    std::set<uint32_t> stages;
+    for (const uint32_t rank : ranks) stages.insert(pipeline_.stage_of(rank));
+    if (stages.size() == pipeline_.stages && 2 * ranks.size() == totals.size() &&
+        structure_of(input_.trace, ranks).hosts.size() > 2)
+      return;
     const size_t wait = longest_wait(kJoining, ranks);
     for (uint32_t plane = 0; plane < over.size(); ++plane)
       found.push_back({plane, wait, ranks, mapped(ranks, [&](uint32_t of) {
