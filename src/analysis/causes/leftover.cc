@@ -37,9 +37,14 @@ double lasting_in_regions_ns(const Replay& replay) {
     if (replay.series.regions[column].imbalance_ns() < kLeastSaving * replay.series.recorded_ns)
       return 0.0;
     return std::ranges::max(mapped(replay.groups, [&](const Peers& peers) {
-      if (peers.ranks.size() == 1 || !habit_of(replay, peers, column).lasts) return 0.0;
       const std::vector<double> ns = replay.sample.over_run({&column, 1}, peers.ranks);
-      return std::ranges::max(ns) - mean(ns);
+      const double lead_ns = std::ranges::max(ns) - mean(ns);
+      // Load that moves slowly leaves its first ranks, but still lifts their totals as no noise
+      // does.
+      const bool is_large = replay.planes() >= kFewPlanes &&
+                            lead_ns > kBorneOut * replay.series.regions[column].imbalance_ns();
+      return peers.ranks.size() > 1 && (is_large || habit_of(replay, peers, column).lasts) ? lead_ns
+                                                                                           : 0.0;
     }));
   });
 }

@@ -181,7 +181,9 @@ Cost without_needless_fixed_part(const Points& points, std::span<const size_t> o
         }))
       continue;
     fitting.push_back(*own);
-    if (cost.unit_ns[count] == 0) cost.unsure_ns[count] = cost.fixed_ns;
+    // A small fixed part beside a fitted cost is the error of decoding.
+    if (cost.unit_ns[count] == 0 || 2 * cost.fixed_ns > mean(points.ns))
+      cost.unsure_ns[count] = cost.fixed_ns;
   }
   return fitting.size() == 1 ? Cost{0, fitting[0].unit_ns, cost.unsure_ns} : cost;
 }
@@ -285,6 +287,25 @@ bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const 
   return 2 * std::ranges::count_if(some, is_filled) > std::ssize(some);
 }
 
+// Whether each rank takes no longer for a unit than the middle one in some large region. A slow
+// machine is slow in all of them.
+std::vector<bool> are_as_quick(const CountSample& counts, std::span<const size_t> planes,
+                               std::span<const uint32_t> ranks, std::span<const double> units) {
+  const Series& series = counts.input.series;
+  std::vector<bool> quick(ranks.size());
+  for (const size_t column : work_columns(counts.input.trace)) {
+    if (series.regions[column].mean_ns < kLeastShare * series.work.mean_ns) continue;
+    const std::vector<double> ns = counts.ns({&column, 1}, planes, ranks);
+    const double usual_ns = median(ns), usual = median(units);
+    for (const size_t i : indexes(ns.size())) {
+      const double due_ns = usual_ns * units[i];
+      quick[i] =
+          quick[i] || (ns[i] * usual < kEvenRatio * due_ns && kEvenRatio * ns[i] * usual > due_ns);
+    }
+  }
+  return quick;
+}
+
 // A count that is set falls into the tick in which its step ends, so an era of ticks has the count
 // of one step more or less than it has the time of.
 size_t most_eras(const CountSample& counts, const Peers& peers, std::span<const size_t> planes) {
@@ -293,10 +314,13 @@ size_t most_eras(const CountSample& counts, const Peers& peers, std::span<const 
   for (const size_t count : indexes(counts.counts())) {
     if (counts.input.trace.counts()[count] == kBytesSent) continue;
     steps = std::max<size_t>(steps, largest(mapped(peers.few, [&](uint32_t rank) -> float {
-      return std::ranges::count_if(planes, [&](size_t of) { return counts.line(of, count)[rank] > 0; });
-    })));
+                               return std::ranges::count_if(planes, [&](size_t of) {
+                                 return counts.line(of, count)[rank] > 0;
+                               });
+                             })));
   }
-  return steps >= kNearlyWhole * planes.size() ? planes.size() : std::max<size_t>(steps / kLeastStepsOfEra, 1);
+  return steps >= kNearlyWhole * planes.size() ? planes.size()
+                                               : std::max<size_t>(steps / kLeastStepsOfEra, 1);
 }
 
 }  // namespace
@@ -316,7 +340,8 @@ std::span<const size_t> common_planes(const CountSample& counts, const Peers& pe
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const query::Trace& trace = counts.input.trace;
   const std::span all = common_planes(counts, peers);
-  const size_t eras = std::min({most_eras(counts, peers, all), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
+  const size_t eras =
+      std::min({most_eras(counts, peers, all), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
   const bool is_busy = fills_ticks(counts, peers, all);
   const auto era = [&](size_t i) {
     return all.first((i + 1) * all.size() / eras).subspan(i * all.size() / eras);
@@ -336,7 +361,9 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
       const std::vector<double> line = counts.units(count, planes, own);
       const double fewest =
           std::min(median(line) / kEvenRatio, median(line) - kFarDeviations * spread(line));
-      return mapped(line, [&](double of) { return of >= fewest ? 1.0 : 0; });
+      const std::vector<bool> quick = are_as_quick(counts, planes, own, line);
+      return mapped(indexes(line.size()),
+                    [&](size_t i) { return line[i] >= fewest || quick[i] ? 1.0 : 0; });
     });
   });
   const auto insists = mapped(indexes(counts.counts()), [&](size_t count) {

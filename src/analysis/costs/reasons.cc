@@ -318,8 +318,9 @@ class Judge {
     const double usual_ns = middle(counts_.ns(columns, sides.planes, sides.others));
     for (size_t i = 0; const double ns : counts_.ns(columns, sides.planes, sides.ranks)) {
       double due = most_ns[i++] / usually_expected_ns;
-      if (std::ranges::max(cost.unsure_ns) > (1 - kLittle) * usually_expected_ns)
-        due = std::max(due, 1.0);
+      // The time that may be fixed need not be less with fewer units.
+      const double unsure = std::ranges::max(cost.unsure_ns) / usually_expected_ns;
+      due += (unsure > 1 - kLittle ? 1 : unsure) * std::max(1 - due, 0.0);
       // Peers that hardly run the region give no speed to compare with.
       if (ns < (1 + kLeastExcess) * due * usual_ns || usual_ns < kLeastExcess * ns)
         return std::nullopt;

@@ -57,6 +57,17 @@ MATCHER_P2(Is, steps, ranks, "") {
 
 auto is(StepRange steps, RankRange ranks) { return Is(steps, ranks); }
 
+TEST(Stragglers, AStallInARegionThatIsOtherwiseSkippedCountsOnlyIfSamplesNamedIt) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {0, kCalm.steps}, {0, kCalm.ranks}, {5, 1}, 0);
+  grid.line(90, 5)[7] = 2'000'000'000;
+  EXPECT_THAT(episodes_of(grid), IsEmpty());
+  std::vector<Region> regions = Model::regions();
+  regions[5].sampling_error_ns = 10'000'000;
+  EXPECT_THAT(search(builder_for(grid).add_steps(regions, grid, {}).end().open()).episodes,
+              ElementsAre(is({90, 1}, {7, 1})));
+}
+
 TEST(Stragglers, PartsOfALagThatStandOutAloneKeepTheirNamesAndCountOnce) {
   Grid grid = Model{.ranks = 256, .steps = 64, .regrid_every = 64, .noise = 0.2}.grid();
   for (size_t region = 1; region < Model::kWork; ++region)

@@ -34,8 +34,10 @@ constexpr size_t kRanksOfCommon = 16;
 // And over one in so many must have been spared, to show how long it was without a stall.
 constexpr size_t kRanksPerSpared = 10;
 // Load is borne by many if by one rank in so many, and moves on by up to so many ranks at a time.
-constexpr int kRanksPerBearer = 6;
+constexpr size_t kRanksPerBearer = 6;
 constexpr size_t kNextDoor = 2;
+// So many ranks show that.
+constexpr size_t kRanksOfLoad = 128;
 // Its edge shows there within so many runs of the region.
 constexpr ptrdiff_t kRunsNextDoor = 3;
 
@@ -44,7 +46,8 @@ class GroupSearch {
  public:
   GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps,
               const query::Trace& trace)
-      : regions_(trace.regions()), planes_(planes),
+      : regions_(trace.regions()),
+        planes_(planes),
         levels_(levels),
         steps_(steps),
         writer_knew_load_(trace.format_version() >= kFirstFormatThatKnowsLoad),
@@ -59,9 +62,10 @@ class GroupSearch {
     for (const Excursion& excursion : find_excursions(true)) {
       if (excursion.planes.count > kBriefSteps) add_spells(excursion, true, spells);
     }
-    append(spells, flattened(query::parallel_map(levels_.columns.size(), [&](size_t column) {
-             return flattened<Spell>({crowds_in_slow_steps(column), stalls_in_rare_function(column)});
-           })));
+    append(
+        spells, flattened(query::parallel_map(levels_.columns.size(), [&](size_t column) {
+          return flattened<Spell>({crowds_in_slow_steps(column), stalls_in_rare_function(column)});
+        })));
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
           std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
@@ -155,24 +159,32 @@ class GroupSearch {
   }
 
   // Work in a region that a rank otherwise skips is the program's own, if the program named it. But
-  // samples name whatever function a stall happens to be in, so there the rank's total work decides.
+  // samples name whatever function a stall happens to be in, so there the rank's total work
+  // decides.
   std::vector<Spell> stalls_in_rare_function(size_t column) const {
     if (levels_.columns[column].empty() || !regions_[column].is_sampled_work()) return {};
-    const auto ran = filtered(indexes(planes_.size()), [&](size_t of) { return sum_ns(column, of) > 0; });
+    const auto ran =
+        filtered(indexes(planes_.size()), [&](size_t of) { return sum_ns(column, of) > 0; });
     if (ran.size() * kSideSteps > planes_.size()) return {};
     const auto total_ns = [&](size_t plane, size_t place) {
-      return sum_of(indexes(levels_.columns.size()), [&](size_t of) { return levels_.ns(of, plane, place); });
+      return sum_of(indexes(levels_.columns.size()),
+                    [&](size_t of) { return levels_.ns(of, plane, place); });
     };
     std::vector<Spell> found;
     for (const size_t plane : ran) {
       const Plane& own = planes_[plane];
-      if (plane == 0 || plane + 1 == planes_.size() || !steps_.contains(own.step) || !own.has_lists()) continue;
+      if (plane == 0 || plane + 1 == planes_.size() || !steps_.contains(own.step) ||
+          !own.has_lists())
+        continue;
       const std::span slowest = own.tally(column).slowest();
-      for (const auto& [rank, ns] : slowest.first(std::min(slowest.size(), levels_.ranks.size() / 2))) {
-        if (!std::ranges::binary_search(levels_.ranks, rank) || ns < kLikeness * slowest.back().ns) continue;
+      for (const auto& [rank, ns] :
+           slowest.first(std::min(slowest.size(), levels_.ranks.size() / 2))) {
+        if (!std::ranges::binary_search(levels_.ranks, rank) || ns < kLikeness * slowest.back().ns)
+          continue;
         const size_t place = levels_.place_of(rank);
         const double usual_ns = std::max(total_ns(plane - 1, place), total_ns(plane + 1, place));
-        if (ns >= (kSevereRatio - 1) * usual_ns && total_ns(plane, place) >= kSevereRatio * usual_ns)
+        if (ns >= (kSevereRatio - 1) * usual_ns &&
+            total_ns(plane, place) >= kSevereRatio * usual_ns)
           found.push_back({{own.step, 1}, rank, static_cast<uint32_t>(column), ns});
       }
     }
@@ -254,17 +266,24 @@ class GroupSearch {
                    2 * (ns_in(plane) - std::ranges::min(mapped(near, ns_in))) > rise_ns;
           });
     };
+    const auto are_many = [&](const auto& holds) {
+      const auto few = boost::irange<size_t>(0, ranks, ranks / kRanksOfLoad | 1);
+      return kRanksPerBearer * filtered(few, holds).size() >= few.size();
+    };
     const auto is_borne = [&](size_t plane) {
-      return kRanksPerBearer * std::ranges::count_if(
-                                   indexes(ranks),
-                                   [&](size_t of) {
-                                     return kLikeness * levels_.ns(spell.column, plane, of) >= ns;
-                                   }) >=
-             std::ssize(levels_.ranks);
+      return are_many(
+          [&](size_t of) { return kLikeness * levels_.ns(spell.column, plane, of) >= ns; });
     };
     const auto nearest = std::span(first - std::min(first - near.begin(), kRunsNextDoor),
                                    end + std::min(near.end() - end, kRunsNextDoor));
-    return std::ranges::any_of(nearest, is_next_door) && std::ranges::all_of(sides, is_borne);
+    // Decoding may hide that beside far higher load.
+    const auto swings_higher = [&](size_t other) {
+      const auto [least_ns, most_ns] = std::ranges::minmax(
+          mapped(near, [&](size_t of) { return levels_.ns(spell.column, of, other); }));
+      return most_ns - least_ns > kSevereRatio * spell.ns;
+    };
+    return (std::ranges::any_of(nearest, is_next_door) || are_many(swings_higher)) &&
+           std::ranges::all_of(sides, is_borne);
   }
 
   bool is_load(const Spell& spell) {
@@ -532,8 +551,7 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
         open_planes(trace, trace.blocks(chapters[index].seen), attempts);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
       for (const DecodedLevels& group : decode_levels(trace, planes, tiles, attempts))
-        GroupSearch(planes, group, chapters[index].steps, trace)
-            .find(stored, found);
+        GroupSearch(planes, group, chapters[index].steps, trace).find(stored, found);
     }
     return found;
   };

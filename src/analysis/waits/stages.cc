@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
@@ -471,12 +470,6 @@ class Finder {
     // Widened windows hide stalls, and then all who waited for them seem to stay on.
     const bool is_widened = has_widened_windows(input_.trace, input_.series.steps);
     if (2 * ranks.size() > (is_widened ? kNearlyWhole : 1) * totals.size()) return;
-    // Whole pipelines that span many hosts wait for a slower one.
-    std::set<uint32_t> stages;
-    for (const uint32_t rank : ranks) stages.insert(pipeline_.stage_of(rank));
-    if (stages.size() == pipeline_.stages && 2 * ranks.size() == totals.size() &&
-        structure_of(input_.trace, ranks).hosts.size() > 2)
-      return;
     const size_t wait = longest_wait(kJoining, ranks);
     for (uint32_t plane = 0; plane < over.size(); ++plane)
       found.push_back({plane, wait, ranks, mapped(ranks, [&](uint32_t of) {

@@ -9,11 +9,14 @@ Trigger: another region takes 20 ms on every rank. CONTROL=1 lets it follow the 
 import numpy as np
 
 from lib.answers import CONTROL, report, verdict
-from lib.counted import counted_trace
+from lib.counted import costs, counted_trace
 
 cells = np.tile(np.random.default_rng(1).integers(970, 1030, 64), (200, 1))
 cells[:, 56:] //= 2
 work = np.stack([0.02 * cells if CONTROL else np.full(cells.shape, 20), 0.01 * cells], axis=2)
-findings = report(counted_trace(work, ["coarse_solve", "advect"], {"cells": cells}))["findings"]
+trace = counted_trace(work, ["coarse_solve", "advect"], {"cells": cells})
+in_one_region = counted_trace(work.sum(2, keepdims=True), ["solve"], {"cells": cells})
+findings = report(trace)["findings"] + report(in_one_region)["findings"]
 blamed = [of["text"] for of in findings if of["nature"] == "slower" and not of["doubtful"]]
-verdict(bool(blamed), "no host that is surely slow", blamed)
+speed = costs(trace)[0]["speeds"][-1]
+verdict(bool(blamed) or speed < 0.9, "no host that is surely slow", f"{blamed}, and the speed {speed}")
