@@ -122,6 +122,20 @@ def test_the_saving_of_weights_is_close_for_load_in_a_small_spot(laggard):
     assert pytest.approx(saved_ns, rel=0.2) in (remedies["weights_ns"], remedies["spot_weights_ns"])
 
 
+@pytest.mark.xfail(reason="journal/oracle-of-real-programs.md")
+def test_the_saving_of_weights_is_close_for_a_cost_that_does_not_move_with_its_cells(laggard):
+    """A rank that has any of the cells 60 to 99 pays for that material in all of its cells."""
+    def work(cuts):
+        firsts, ends = np.array(cuts), np.array([*cuts[1:], 200])
+        ms = (ends - firsts) * np.where((firsts < 100) & (ends > 60), 2.5, 1)
+        return noisy(np.tile(ms, (200, 1))[:, :, None])
+
+    before = work([0, 50, 100, 150])
+    weights = np.repeat(before.sum((0, 2)), 50).cumsum()
+    saved_ns = wall_ns(before) - wall_ns(work(np.searchsorted(weights, weights[-1] * np.arange(4) / 4)))
+    assert report(laggard, before)["remedies"]["weights_ns"] == pytest.approx(saved_ns, rel=0.2)
+
+
 def test_an_idle_server_that_is_killed_last_makes_no_hang(laggard):
     [told] = laggard.json("report", SOURCE / "tests/bugs/lib/traces/ticks_with_late_server.lag")
     assert "standstill" not in [finding["kind"] for finding in told["findings"]]

@@ -1,7 +1,6 @@
 // The searches only propose. This gate tests what a finding would say, before it is said, and a
 // claim that fails gives way to a plainer one or to silence.
 #include <algorithm>
-#include <set>
 
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
@@ -76,17 +75,10 @@ bool are_all_named(const Finding& stalls, std::span<const Finding> all) {
 // A schedule that does not fit leaves waiting all over a pipeline. A link is slow on whole hosts,
 // and not just in the ticks that follow a stall.
 bool is_a_misfit(const Replay& replay, const Finding& link) {
-  const std::optional<Pipeline> pipeline = replay.model().pipeline();
-  if (link.kind != Kind::kSlowCommunication || !pipeline || replay.trace.hosts().of_rank.empty())
+  if (link.kind != Kind::kSlowCommunication || !replay.model().pipeline() ||
+      replay.trace.hosts().of_rank.empty())
     return false;
   const size_t served = on_whole_hosts(replay.trace, link.ranks).size();
-  // A link serves its host and the stages on both sides. Half of all ranks on more hosts, with
-  // every stage among them, are a pipeline that waits for a slower one.
-  std::set<uint32_t> stages;
-  for (const uint32_t rank : link.ranks) stages.insert(pipeline->stage_of(rank));
-  if (stages.size() == pipeline->stages && 2 * link.ranks.size() >= replay.rank_count() &&
-      structure_of(replay.trace, link.ranks).hosts.size() >= kMostCauses)
-    return true;
   if (replay.reproduces_waits()) return served == 0 && replay.series.in_ticks();
   return link.shape == Shape::kScattered || 2 * served < link.ranks.size();
 }

@@ -12,12 +12,11 @@ behind.
 Trigger: one suspension of the whole job, while one rank works and the others wait. CONTROL=1 does not suspend it.
 Cause: an agent knew a stop only by seeing the process's state while it lasted, and a suspension stops the agent too.
 """
-import signal
 import time
 from pathlib import Path
 
-from lib.launcher import CONTROL, descendants, main, need, send, until
-from lib.calendars import answer, launch, prepare
+from lib.launcher import CONTROL, main, need, until
+from lib.calendars import answer, launch, prepare, suspend
 
 PROGRAM = r"""
 #include <mpi.h>
@@ -45,12 +44,7 @@ def scenario(site):
     need(until(Path("turn").exists, 40), "the job did not run: " + open("said").read())
     if not CONTROL:
         time.sleep(1)
-        agents = site.roles("agent")
-        everyone = {job.pid, *descendants(job.pid), *(pid for host in site.hosts for pid in site.on(host))}
-        in_order = agents + sorted(everyone - set(agents))
-        send(in_order, signal.SIGSTOP)
-        time.sleep(15)
-        send(reversed(in_order), signal.SIGCONT)
+        suspend(site, job, 15)
     need(job.wait(70) == 0 and Path("t.lag").exists(), "no trace: " + open("said").read())
     report = answer(site, "report t.lag")[0]
     print(report["headline"], *(finding["text"] for finding in report["findings"]), sep="\n")
