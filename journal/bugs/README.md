@@ -13,6 +13,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
+- [diff_in_ticks_takes_periodic_output_for_noise](diff_in_ticks_takes_periodic_output_for_noise.md): In ticks, `diff` takes a program's periodic output for noise, and misses a real gain.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [drivers_function_takes_all_time](drivers_function_takes_all_time.md): A driver's function takes all of an installed Python program's time.
@@ -815,6 +816,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
 - [empty_ranks_make_half_the_others_heavy](empty_ranks_make_half_the_others_heavy.md): Beside a few empty ranks, a finding says that ranks took 21% longer for 1.05 times the cells at the same cost.
 - [endless_loop_in_ticks_is_an_overload](endless_loop_in_ticks_is_an_overload.md): An endless loop in ticks is told as an overload.
+- [equal_cells_cost_nothing_in_ticks](equal_cells_cost_nothing_in_ticks.md): In ticks, cells that are equal on all ranks surely cost nothing.
 - [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
 - [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
@@ -867,6 +869,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
 - [long_stalls_in_ticks_name_no_rank](long_stalls_in_ticks_name_no_rank.md): In ticks, two long stalls of one rank were uneven steps of all.
+- [long_steps_in_ticks_raise_a_cells_cost_by_half](long_steps_in_ticks_raise_a_cells_cost_by_half.md): In ticks, a run of a few long steps gets a cost for each cell that is half too high.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
 - [more_cells_called_slow_host](more_cells_called_slow_host.md): A host whose ranks have more cells is called a slow host.
@@ -921,9 +924,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [small_wait_hides_a_rebalancing_from_diff](small_wait_hides_a_rebalancing_from_diff.md): One small wait in a replayed file makes `diff` miss a rebalancing that `report` puts at a third of the run.
+- [sound_host_with_fewer_cells_is_called_slow](sound_host_with_fewer_cells_is_called_slow.md): A sound host with fewer cells is surely called slow if a region takes a fixed time.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
+- [stall_in_a_rare_function_is_not_listed](stall_in_a_rare_function_is_not_listed.md): In an unmodified program with steps, a stall in a function that seldom runs is not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
 - [stall_is_cut_where_ticks_double](stall_is_cut_where_ticks_double.md): A stall was listed as two where the ticks double.
 - [stall_of_most_ranks_in_a_slow_step_is_not_listed](stall_of_most_ranks_in_a_slow_step_is_not_listed.md): A stall of most ranks is not listed in a step that is slow for all.

@@ -6,6 +6,6 @@
 
 **Cause** `work_of_spans` cuts each run into 16 spans. The outputs fall into other spans in each run, and `standard_error` takes that for chance. Only runs with steps set such spikes apart. This comes from reading the code.
 
-**Fix** None yet. The bug is open.
+**Fix** It is open, and nothing was built. `diff` keeps only total work for each tick, so it cannot leave the output's region out of the noise.
 
 **Test** `tests/bugs/diff/diff_in_ticks_takes_periodic_output_for_noise.py`.

@@ -13,4 +13,4 @@ rests saved for the 1%. We also looked for a mark that outlasts the stop, in a p
 Only its count of switches and its times had changed, as after any sleep.
 
 **Test** `tests/bugs/report/short_stops_lose_their_name.py`, which
-checks that each stop is listed as a stall, and that no other rank is said to have been stopped.
+checks that each stop is listed as a stall, and that no other rank is said to have been stopped. `report/short_stop_has_no_reason` and `report/short_suspension_has_no_reason` are expected to fail.

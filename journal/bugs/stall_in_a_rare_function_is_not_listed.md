@@ -6,6 +6,6 @@
 
 **Cause** Samples give that function a region, and `stragglers` leaves out work in a region that the process otherwise skips. That rule suits regions that the programmer chose. Here it makes a better name hide the stall.
 
-**Fix** None yet. The bug is open.
+**Fix** A sampled function that runs in under an eighth of the steps is listed where it makes its rank's total work 2.3 times that of the steps beside it. The first and the last step are left out, and so is a function in which ten ranks take alike.
 
-**Test** `tests/bugs/report/stall_in_a_rare_function_is_not_listed.py`.
+**Test** `tests/bugs/report/stall_in_a_rare_function_is_not_listed.py`, and `Stragglers.AStallInARegionThatIsOtherwiseSkippedCountsOnlyIfSamplesNamedIt`.

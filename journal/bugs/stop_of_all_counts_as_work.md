@@ -6,6 +6,6 @@
 
 **Cause** Time is moved to `held` only as far as other ranks were spared.
 
-**Fix** It is open, and nothing was tried. The stopped time could be taken from the part that holds it.
+**Fix** It is open. The stopped time could be taken from the part that holds it, but the oracle requires the headline's work to be all the time in work regions, a stop included, and the manual calls that figure exact. So the fix needs a new rule in both.
 
 **Test** `tests/bugs/report/stop_of_all_counts_as_work.py`, which is expected to fail.

@@ -86,7 +86,9 @@ class Judge {
         [&](size_t plane, const auto& ranks) {
           return transfers_ns(plane, ranks, least_delay_ns_);
         },
-        [&](const Sides& sides) { return reason_of_wait(sides); });
+        [&](const Sides& sides) {
+          return shares_a_named_link(sides) ? std::nullopt : reason_of_wait(sides);
+        });
   }
 
  private:
@@ -109,6 +111,18 @@ class Judge {
       // run on were not slow while the others were there.
       return of.kind != Kind::kSlowGroup && of.kind != Kind::kRunsOn && of.names(rank) &&
              (of.reason || !with_reason);
+    });
+  }
+
+  // Ranks that wait just as long as those of a link are counted with it, with no proof of their
+  // own.
+  bool shares_a_named_link(const Sides& sides) const {
+    return std::ranges::any_of(transfers_, [&](const SlowTransfers& slow) {
+      const auto has = [&](uint32_t rank) { return std::ranges::binary_search(slow.ranks, rank); };
+      return has(sides.ranks[0]) && std::ranges::any_of(findings_, [&](const Finding& of) {
+               return of.kind == Kind::kSlowCommunication && of.reason &&
+                      !of.names(sides.ranks[0]) && std::ranges::any_of(of.ranks, has);
+             });
     });
   }
 
