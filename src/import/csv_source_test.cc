@@ -287,6 +287,19 @@ TEST(Csv, AColumnThatNoClockMeasuredIsNamedWhateverItIsCalled) {
             3e8);
 }
 
+TEST(Csv, RunningTotalsOfAnExcerptBeginAtItsSecondStep) {
+  const auto values = [](int first_ns, int stride) {
+    std::string text = "step,rank,region,ns\n";
+    for (int row = 0; row < 10; ++row)
+      text += fmt::format("{},0,a,{}\n", 1000 + stride * row, first_ns + 5 * row);
+    return values_of(text, {.times = "running"});
+  };
+  EXPECT_THAT(values(5000, 1), ::testing::AllOf(::testing::SizeIs(9), ::testing::Each(5)));
+  // A restart with a set-up, and a whole log that has only every thousandth step.
+  EXPECT_EQ(values(100, 1).front(), 100);
+  EXPECT_EQ(values(100, 1000).front(), 100);
+}
+
 TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
   std::string text = "step,rank,region,ns\n";
   for (int step = 0; step < 10; ++step) text += fmt::format("{},0,a,{}\n", step, 5 * step + 5);

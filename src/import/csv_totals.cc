@@ -143,6 +143,24 @@ void take_differences(const CsvTable& table, std::span<const Region> regions,
   }
 }
 
+// In an excerpt of a log, the first step's difference from zero is the time of all steps up to it.
+void drop_start_of_excerpt(const ReplayOptions& options, std::vector<CsvTiming>& timings) {
+  std::map<int64_t, double> sums_ns;
+  for (const CsvTiming& timing : timings) sums_ns[step_of(timing)] += timing.ns;
+  if (sums_ns.size() < 2) return;
+  const int64_t first = sums_ns.begin()->first;
+  const double first_ns = sums_ns.begin()->second;
+  sums_ns.erase(first);
+  const double later_ns = sum_of(sums_ns, [](const auto& of) { return of.second; });
+  const double step_ns = later_ns / static_cast<double>(sums_ns.rbegin()->first - first);
+  if (first <= 2 * (sums_ns.begin()->first - first) ||
+      first_ns <= 0.5 * step_ns * static_cast<double>(first) ||
+      first_ns <= 2 * sums_ns.begin()->second)
+    return;
+  options.tell(fmt::format("leaving out step {}, whose totals hold all earlier steps", first));
+  std::erase_if(timings, [&](const CsvTiming& of) { return step_of(of) == first; });
+}
+
 // A step, a rank or a region.
 using Axis = int64_t (*)(const CsvTiming&);
 
@@ -233,7 +251,10 @@ void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> reg
 void remove_totals(const CsvTable& table, const ReplayOptions& options,
                    std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
   const CsvHeader& header = table.header;
-  if (options.times == "running") take_differences(table, regions, timings);
+  if (options.times == "running") {
+    take_differences(table, regions, timings);
+    drop_start_of_excerpt(options, timings);
+  }
   if (header.exported()) return;
   // Columns of timers were checked for totals as they were read.
   const bool may_have_total_region = !options.no_totals && !header.has_timer_columns();
