@@ -7,6 +7,7 @@
 #include "paths/polling_loop.h"
 #include "site_table.h"
 #include "spin.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -26,8 +27,9 @@ class CallTimer {
   void enter(const Call& call);
   void leave(bool polled_in_vain);
 
-  // Around a sleep that the program begins at `pc`. The second is due if the first returns true.
-  bool begin_nap(paths::Nap nap, uint64_t pc);
+  // Around a sleep that the program begins at `pc`. Each is due if the one before returns true.
+  bool may_nap();
+  bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns);
   void end_nap(bool has_slept);
 
   // Both book the work since the last call, which ends here.
@@ -36,13 +38,14 @@ class CallTimer {
   // From now on it is as if it had never been told to time work. False amid a call.
   bool leave_work_to_program(const paths::Registers& caller);
 
- private:
-  void list_timing_places() const;
-  void warm_up_all() const;
-  void warm_up_if_cold(int64_t now) const {
-    if (now - changed_at_ > kCoolingTicks) [[unlikely]]
+  [[gnu::always_inline]] void warm_up_if_cold(int64_t now) const {
+    if (now - std::exchange(warmth.used_at, now) > kCoolingTicks) [[unlikely]]
       warm_up_all();
   }
+
+ private:
+  void list_places() const;
+  void warm_up_all() const;
   void start_spin();
   // Makes up the books, as if its polls had all come through here.
   void end_spin() {

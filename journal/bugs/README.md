@@ -12,6 +12,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
+- [count_goes_to_the_tick_before](count_goes_to_the_tick_before.md): A count can be saved a tick early where a host's clock lay apart.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_in_ticks_takes_periodic_output_for_noise](diff_in_ticks_takes_periodic_output_for_noise.md): In ticks, `diff` takes a program's periodic output for noise, and misses a real gain.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
@@ -25,19 +26,21 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finalize_callbacks_behind_a_tool_are_dropped](finalize_callbacks_behind_a_tool_are_dropped.md): Behind another profiling tool, work in `MPI_Finalize`'s callbacks is missing.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
+- [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): Each pause of the root began the wait for a hang anew.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
-- [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
-- [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
+- [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
+- [job_that_shrinks_loses_its_finished_launch](job_that_shrinks_loses_its_finished_launch.md): A job that shrinks right after a launch loses that launch's open block.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
-- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
-- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
+- [mixed_launch_stays_on_long_lived_stores](mixed_launch_stays_on_long_lived_stores.md): A mixed launch stays on long-lived stores as a sound run.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
@@ -48,18 +51,20 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
-- [rhythm_in_ticks_is_called_an_overload](rhythm_in_ticks_is_called_an_overload.md): In ticks, regular checkpoints and spells are called an overload.
+- [returning_aggregator_leaves_the_run_open](returning_aggregator_leaves_the_run_open.md): A deadline that passed after the last rank freed rows, or left the run open.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [scripts_sanitizer_options_abort_program](scripts_sanitizer_options_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
+- [sealed_time_after_the_last_step_is_never_read](sealed_time_after_the_last_step_is_never_read.md): A given-back host's time after its last step was lost if the aggregators restarted.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [short_outage_makes_ticks_of_minutes](short_outage_makes_ticks_of_minutes.md): With small rings, a short outage makes a tick of minutes.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
+- [slow_steps_put_off_the_standby](slow_steps_put_off_the_standby.md): A lost host took the time of ten slow steps after the last.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [sound_store_yields_to_its_own_fork](sound_store_yields_to_its_own_fork.md): A sound store sets its log aside after two others were taken for lost.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
@@ -69,8 +74,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
+- [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
-- [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 
 ## Saved data: stores, `close` and salvage
@@ -94,6 +99,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_gives_a_job_its_namesakes_rows](close_gives_a_job_its_namesakes_rows.md): `close` makes a trace of an earlier job's rows for a later job of that name, though it is given that job's own file.
 - [close_if_any_ignores_late_segments](close_if_any_ignores_late_segments.md): `close --rows --if-any` leaves out segments that came after an earlier `close`.
 - [close_if_any_marks_no_lacking_rows](close_if_any_marks_no_lacking_rows.md): `close --rows --if-any` ends a run that lacks rows with no mark.
+- [close_killed_before_its_end_drops_late_rows](close_killed_before_its_end_drops_late_rows.md): A `close` that was killed before its end cost the rows that came later.
 - [close_never_asks_the_third_store_for_a_segment](close_never_asks_the_third_store_for_a_segment.md): `close` ends a run for good without any of its sealed rows, though a serving store has sound copies of them all.
 - [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
@@ -111,6 +117,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
 - [damaged_names_in_kept_rows_pass_for_whole](damaged_names_in_kept_rows_pass_for_whole.md): Damage to the files that name a program's code gave kept rows wrong names.
 - [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
+- [deadline_frees_rows_of_a_host_that_stays_away](deadline_frees_rows_of_a_host_that_stays_away.md): A deadline freed the rows for a host that stayed away until the run's end.
 - [doubt_about_a_segment_outlasts_the_rings](doubt_about_a_segment_outlasts_the_rings.md): An aggregator that starts 3 s late costs steps, though the rings last 10 s, if a host was given back meanwhile.
 - [emptied_store_waits_a_minute_for_moved_peers](emptied_store_waits_a_minute_for_moved_peers.md): An emptied store waits up to a minute for peers that were replaced.
 - [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
@@ -131,6 +138,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hanging_rows_disk_holds_the_agent](hanging_rows_disk_holds_the_agent.md): A hanging disk for `--rows` keeps a stopped agent from leaving.
 - [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 - [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
+- [hung_reads_leave_status_content](hung_reads_leave_status_content.md): Reads that hang showed in neither `runs` nor `status`.
 - [hung_segments_leave_status_content](hung_segments_leave_status_content.md): Disks that hang on segments show in neither `runs` nor `status`.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
@@ -138,6 +146,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
+- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
 - [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
@@ -188,6 +197,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [returning_host_with_a_hung_rank_hands_nothing_over](returning_host_with_a_hung_rank_hands_nothing_over.md): A returning host with a hung rank hands nothing over.
+- [root_after_a_close_sends_agents_away](root_after_a_close_sends_agents_away.md): A root that came after a `close` sent the agents away with their rows.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
@@ -278,6 +288,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finishers_last_work_turns_to_ticks](early_finishers_last_work_turns_to_ticks.md): Early finishers last work turns to ticks.
 - [early_finishers_output_in_parts_turns_to_ticks](early_finishers_output_in_parts_turns_to_ticks.md): An early finisher's output in parts turned the run to ticks.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
+- [excerpt_of_running_totals_has_a_huge_first_step](excerpt_of_running_totals_has_a_huge_first_step.md): An excerpt of running totals had a huge first step.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
 - [fallback_that_is_a_gap_is_tried_for_ever](fallback_that_is_a_gap_is_tried_for_ever.md): A fallback that begins with a gap is tried for ever.
@@ -433,6 +444,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
+- [cancel_of_a_suspended_job_loses_its_steps](cancel_of_a_suspended_job_loses_its_steps.md): A suspended job that is cancelled or requeued loses its open block, and leaves no trace.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
 - [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [cleared_shared_memory_loses_the_next_launch](cleared_shared_memory_loses_the_next_launch.md): Cleared shared memory loses the next launch.
@@ -504,6 +516,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
 - [late_host_costs_the_whole_trace](late_host_costs_the_whole_trace.md): Late host costs the whole trace.
+- [late_launch_plans_for_the_whole_job](late_launch_plans_for_the_whole_job.md): A launch that begins late plans its budget for the whole job's time.
 - [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
 - [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
@@ -556,6 +569,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_file_in_the_users_settings_gets_no_trace](rank_file_in_the_users_settings_gets_no_trace.md): Open MPI got no trace if the user's file of settings named a rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
+- [renamed_folder_leaves_the_trace_in_tmp](renamed_folder_leaves_the_trace_in_tmp.md): A script that renames its output folder leaves the trace among the node's temporary files.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
 - [retries_use_up_a_jobs_steps](retries_use_up_a_jobs_steps.md): Retries on a dead host could use up a job's steps.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
@@ -568,7 +582,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
+- [second_copy_lacks_the_kept_rows](second_copy_lacks_the_kept_rows.md): The "second copy" of a trace that was completed from kept rows lacks those steps.
 - [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
+- [second_killed_tracer_is_revived_late](second_killed_tracer_is_revived_late.md): A second host's killed tracer comes back too late for a cancel.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.
@@ -589,6 +605,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
+- [status_calls_a_finished_launch_stuck](status_calls_a_finished_launch_stuck.md): `status` calls a job's finished launch stuck.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
@@ -599,16 +616,18 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [test_counts_the_kernels_own_page_fault](test_counts_the_kernels_own_page_fault.md): A test took the kernel's own page fault for the recorder's.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_killed_between_launches_is_revived_late](tracer_killed_between_launches_is_revived_late.md): A tracer that is killed between launches comes back too late for a cancel.
 - [tracer_killed_just_before_a_cancel](tracer_killed_just_before_a_cancel.md): A tracer that was killed just before `scancel` took the last steps.
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
+- [two_lost_spare_nodes_stop_saving_on_sound_stores](two_lost_spare_nodes_stop_saving_on_sound_stores.md): Two lost spare nodes stop saving for good, though the long-lived stores are sound.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
 - [two_python_scripts_are_one_group](two_python_scripts_are_one_group.md): Two Python scripts were one group.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
-- [unknown_name_of_a_master_splits_its_job](unknown_name_of_a_master_splits_its_job.md): A master's name that only the ranks' hosts knew split one job, or got two refused.
 - [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
+- [unknown_name_of_a_master_splits_its_job](unknown_name_of_a_master_splits_its_job.md): A master's name that only the ranks' hosts knew split one job, or got two refused.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
 - [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.
@@ -641,6 +660,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [count_lists_shrink_after_ranks_end](count_lists_shrink_after_ranks_end.md): Count lists shrink after ranks end.
 - [count_moves_time_to_another_function](count_moves_time_to_another_function.md): Count moves time to another function.
 - [count_past_the_limit_reads_as_exact_zero](count_past_the_limit_reads_as_exact_zero.md): Count past the limit reads as exact zero.
+- [count_set_after_the_last_step_counts_once_more](count_set_after_the_last_step_counts_once_more.md): With summed steps, a count that was set after the last step counted once more.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
 - [cxx_templates_are_named_after_return_types](cxx_templates_are_named_after_return_types.md): C++ templates were named after their return types.
@@ -676,8 +696,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
 - [linked_profiler_moves_waits_to_another_caller](linked_profiler_moves_waits_to_another_caller.md): Behind a linked profiler, all waits of one call went to one caller.
 - [linked_program_loses_its_last_step_at_exit](linked_program_loses_its_last_step_at_exit.md): A program that links the MPI library and left by `_exit` in an exit handler lost its last step.
+- [loaded_recorder_ends_at_mpi_finalize](loaded_recorder_ends_at_mpi_finalize.md): A program that loads the recorder itself lost its regions after `MPI_Finalize`.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
+- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls was saved as waiting.
 - [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
@@ -971,6 +993,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Readers: values in and out, Python and the viewer
 
+- [added_times_pass_for_old_samples](added_times_pass_for_old_samples.md): A program that adds its own timers, with one called `other work`, has all its times called estimates.
 - [busy_ranks_in_ticks_all_have_speed_1](busy_ranks_in_ticks_all_have_speed_1.md): In ticks, ranks that never wait all get the speed 1, and their units cost nothing.
 - [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
 - [components_with_own_regions_are_merged](components_with_own_regions_are_merged.md): Components that number their ranks from 0 are merged without a word, if their regions differ.
@@ -1025,6 +1048,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [python_text_keys_raise_the_wrong_error](python_text_keys_raise_the_wrong_error.md): Python raises `laggard.Error` for an absent step or rank that is given as text.
 - [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
+- [range_of_numbered_regions_marks_the_wrong_waits](range_of_numbered_regions_marks_the_wrong_waits.md): Where regions are numbered from 1, `--wait-regions 1-2` marks the regions 2 and 3.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
 - [ranks_of_different_hosts_are_added_up](ranks_of_different_hosts_are_added_up.md): Rows of one rank number on different hosts are added up as calls of one process.
 - [region_named_total_energy_is_dropped](region_named_total_energy_is_dropped.md): Region named total_energy is dropped.
@@ -1044,6 +1068,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [time_for_each_unit_in_ticks_is_wrong](time_for_each_unit_in_ticks_is_wrong.md): In ticks, the viewer's time for each unit is far too low, and makes sound ranks look slow.
+- [time_step_with_a_unit_is_read_as_a_timer](time_step_with_a_unit_is_read_as_a_timer.md): A column with the model's time step is read as a timer if its name has a unit.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
 - [timer_called_run_is_dropped](timer_called_run_is_dropped.md): A column of times that is called `run` is dropped from a CSV file, and no note names it.
 - [timers_that_begin_with_total_are_dropped](timers_that_begin_with_total_are_dropped.md): Columns such as `total_compute_s` are left out as totals, though their values say that they are none.
@@ -1052,6 +1077,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
 - [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [weights_in_ticks_are_even_for_ranks_that_never_meet](weights_in_ticks_are_even_for_ranks_that_never_meet.md): In ticks, ranks that never meet all get the same weight, whatever their work.
 - [weights_in_ticks_misjudge_ended_ranks](weights_in_ticks_misjudge_ended_ranks.md): Weights in ticks misjudge ended ranks.
 - [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
 - [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.

@@ -35,6 +35,8 @@ class Agent : public net::Node {
   net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
+  // Its next tick sends all rows, without waiting for the beat.
+  void hurry();
   bool has_run_ended() const { return plan_.ended(); }
 
   // The processor time of those on its host, if it can tell.
@@ -59,7 +61,7 @@ class Agent : public net::Node {
 
  private:
   bool has_running_ranks() const;
-  bool has_nothing_to_keep() const { return plan_.ended() && !plan_.wire().keeps_rows(); }
+  bool has_nothing_to_keep() const { return plan_.ended() && !keeps_rows(plan_.wire()); }
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
   // A stand-in would date a ring's life decades before those of other hosts.
   int64_t clock_for_rings() const {

@@ -35,7 +35,8 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
       options_(std::move(options)),
       crews_(io, options_.lone_hosts),
       masters_(std::bind_front(&Platform::look_up, &platform)),
-      roll_called_at_(io.now()) {
+      roll_called_at_(io.now()),
+      ticked_at_(io.now()) {
   if (!options_.stores.empty()) lasting_stores_.emplace(io, options_.stores, options_.first.run());
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
   call_roll_through_launches();
@@ -227,7 +228,8 @@ void Coordinator::on_application_end() {
 }
 
 void Coordinator::on_tick() {
-  ticked_at_ = io_.now();
+  const net::Time sleep = io_.now() - std::exchange(ticked_at_, io_.now());
+  if (sleep < in_touch_for(tree::kLongBeat)) time_used_ += sleep;
   if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm) settle_doubt();
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
@@ -449,15 +451,11 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
 // A host that is lost cannot tell of a launch that begins on it. But Open MPI starts nothing if any
 // host is dead, so those that a running launch needs come first.
 std::vector<std::string> Coordinator::missed_hosts() const {
-  const auto lacks_rings = [&](const Launch& launch) {
-    return is_put_off(launch) ||
-           (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
-  };
   std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
     const Seats missed = crews_.missed_of(crew) | crews_.killed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
-  const bool needs_all = is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+  const bool needs_all = may_have_unknown_rings();
   if (application_ended_at_ || (!needs_all && !needed.empty())) return needed;
   std::vector<std::string> all = crews_.names_of([&](const std::string& name, const Crew& crew) {
     return crews_.missed_of(crew) | killed_with_rows(name);
@@ -466,9 +464,19 @@ std::vector<std::string> Coordinator::missed_hosts() const {
   return all;
 }
 
+bool Coordinator::may_have_unknown_rings() const {
+  const auto lacks_rings = [&](const Launch& launch) {
+    return is_put_off(launch) ||
+           (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
+  };
+  return is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+}
+
 Seats Coordinator::killed_with_rows(const std::string& crew) const {
   const Seats killed = crews_.killed_of(crews_.at(crew));
-  return killed.none() ? killed : killed & seats_with_unsaved_rows(crew);
+  if (killed.none() || (!application_ended_at_ && !terminated_at_ && may_have_unknown_rings()))
+    return killed;
+  return killed & seats_with_unsaved_rows(crew);
 }
 
 bool Coordinator::misses_a_killed_host() const {
@@ -501,8 +509,10 @@ std::vector<wire::Launch> Coordinator::launches() const {
       if (const std::string trace = rescued_trace_of(launch); !trace.empty())
         assigned.back().mutable_assignment()->mutable_outcome()->set_trace(trace);
     }
-    if (launch.shift == Launch::Shift::kSetAside)
+    if (launch.shift == Launch::Shift::kSetAside) {  // Neither a file nor a run is announced.
       assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
+      assigned.back().set_lasting_stores(false);
+    }
   }
   return assigned;
 }

@@ -10,6 +10,7 @@
 #include "format/roll.h"
 #include "model/check.h"
 #include "model/error.h"
+#include "store/close.h"
 #include "tree/census/opening.h"
 #include "tree/census/whereabouts.h"
 #include "tree/root/block_ends.h"
@@ -37,7 +38,7 @@ constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
 Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const Plan& known, bool follows_rival)
+           const Plan& known, bool follows_rival, bool has_restarted)
     : io_(io),
       outbox_(outbox),
       log_(log),
@@ -49,6 +50,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       settings_(settings),
       known_(known),
       found_a_tree_(known.has_tree()),
+      has_restarted_(has_restarted),
       announced_at_(io.now()),
       elected_at_(io.now()),
       guest_waits_until_(io.now() + kReconnection),
@@ -64,6 +66,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       liveness_.expect_failure(index);
   }
   read_log();
+  has_restarted_ &= header_.has_value();
   clock_.keeper().resume(known.wire(), ledger_.next_step());
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
@@ -111,10 +114,14 @@ void Root::read_log() {
   follows_lost_steps_ |=
       std::ranges::count(block.gaps(), format::Gap::OUT_OF_REACH, &format::Gap::cause) > 0;
   follows_lost_steps_ &= ledger_.saved_through() < ledger_.next_step();
+  // An earlier root or a `close` gave up on some hosts, and their rows may yet come.
+  if (!header_was_read && identity_.empty() && last_gap_ &&
+      last_gap_->cause() == format::Gap::MISSING)
+    plan_.set_keeps_rows_until(last_gap_->first_step() + last_gap_->steps());
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
-  if (identity_.empty() && last.end().may_lack_rows()) plan_.set_keeps_rows(true);
+  if (identity_.empty() && store::wants_later_rows(last.end())) plan_.set_keeps_rows(true);
 }
 
 // Rows are freed only once they are saved, so two stores have lost their disks since.
@@ -259,7 +266,7 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
-  displace_leaves(plan_, cluster_, known_);
+  displace_leaves(plan_, cluster_, known_, std::exchange(has_restarted_, false));
   announce_new_plan();
 }
 
@@ -304,9 +311,10 @@ void Root::start_next() {
   const wire::Progress& progress = clock_.progress();
   times_ = BlockTimes(now);
   // `laggard run` sees to the rows of its hosts itself.
-  if (header_ && identity_.empty() && !exhausted_ && misses_ranks() &&
-      clock_.gives_up_last_rows(now))
-    plan_.set_keeps_rows(true);
+  if (header_ && identity_.empty() && !exhausted_ && misses_ranks()) {
+    if (clock_.gives_up_last_rows(now)) plan_.set_keeps_rows(true);
+    plan_.set_keeps_rows_until(std::max(plan_.keeps_rows_until(), clock_.overdue_end(now)));
+  }
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
   } else if (log_has_lost_steps()) {
@@ -565,7 +573,7 @@ void Root::append_end() {
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   manifest.mutable_end()->set_may_lack_rows(
-      (plan_.keeps_rows() || known_.wire().keeps_rows()) &&
+      (keeps_rows(plan_) || keeps_rows(known_.wire())) &&
       (misses_ranks() || ledger_.saved_through() < ledger_.next_step()));
   note_length(last_census_.value_or(wire::Census{}), ledger_, *manifest.mutable_ledger());
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
@@ -660,7 +668,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
 void Root::discount_pause(net::Time pause) {
   liveness_.discount_pause(pause);
   clock_.patience().excuse_until(io_.now());
-  clock_.hangs().restart(io_.now());
+  clock_.hangs().discount_pause(pause, io_.now());
 }
 
 bool Root::is_guest() const {
