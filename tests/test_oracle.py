@@ -97,12 +97,12 @@ MENDED = {
     "who has a slow link": (731000035, "slow communication"),
     "the peers of parts in turn": (9500838, "the others' time"),
     "another wall time without a clock": (7300307, "wall time"),
+    "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
 }
 OPEN = {
     "a slow transfer that does not show": (9200785, "saving: Overloaded"),
     "weights in ticks": (9200208, "saving: fixed weights"),
     "weights where a phase is not seen": (9200577, "saving: fixed weights"),
-    "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
     "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
     "weights that save a little": (9200987, "weights save nothing"),
     "the cost of imbalance above a hidden transfer": (9500586, "cost of imbalance"),

@@ -52,13 +52,21 @@ MENDED = {
     "ranks of several findings, in ticks": (771000331, "size of stalls"),
     "a faint lead without a clock": (771000703, "wall time"),
     "peers that the exact bounds have raised already": (781000316, "longer than the others"),
+    "a last stage with work of its own": (751000499, "saving: dealt out"),
+    "two stages that are each heavy in a region": (781000169, "cost of imbalance"),
+    "a link with the rhythm of the work, in widened windows": (781000183, "period"),
+    "a stage that waits for another, in widened windows": (781000787, "slow communication"),
+    "a link on no whole host of a pipeline, in ticks": (791000247, "slow communication"),
+    "the edge of daylight in a region that seldom runs": (781000125, "stall: daylight"),
+    "a short day in such a region": (781000623, "stall: daylight"),
+    "a foot that is far under its top": (791000412, "saving: Slow or overloaded host"),
+    "load that moves slowly, in widened windows": (791001070, "no pattern"),
 }
 OPEN = {
     "teams with a slow transfer that end apart": (731000874, "saving: Untimed work"),
     "stages that a slow link hides": (741000887, "pipelines"),
     "the other of two pipelines": (771000309, "slow communication"),
     "a pipeline that is taken for turns": (741000099, "in turn"),
-    "a last stage with work of its own": (751000499, "saving: dealt out"),
     "noise that looks like batches": (731000889, "uneven batches"),
     "teams that drift apart, in ticks": (731001078, "size of stalls"),
     "regions that a balancer sets against each other": (731001376, "a cause that cannot be"),
@@ -99,23 +107,19 @@ def test_what_is_still_false(seed, kind):
 
 # Those of the 1,000 runs that docs/performance.md scores, each with a rule that it breaks.
 LEFT = {
-    781000125: "stall: daylight",
-    781000169: "cost of imbalance",
-    781000183: "period",
     781000232: "saving: Uneven work",
     781000366: "saving: Overloaded",
     781000435: "saving: fixed weights",
     781000524: "diff: whose time",
     781000590: "a cause that cannot be",
     781000610: "cost of imbalance",
-    781000623: "stall: daylight",
     781000633: "stall: daylight",
     781000665: "saving: Uneven work",
     781000698: "share of work",
     781000718: "size of stalls",
     781000753: "stay",
     781000774: "saving: Stalls",
-    781000787: "slow communication",
+    781000787: "saving: Overloaded",
     781000829: "saving: dealt out",
 }
 
@@ -128,7 +132,8 @@ def test_the_scored_runs_are_true(seed, kind):
 
 @pytest.mark.parametrize("seed", [
     pytest.param(782000093, id="beside a heavy halo"),
-    pytest.param(782000067, id="beside a heavy host", marks=pytest.mark.xfail(reason="journal/the-last-pass.md"))])
+    pytest.param(782000067, id="beside a heavy host"),
+    pytest.param(782000120, id="beside both")])
 def test_counts_blame_no_link_of_a_host_that_only_waits(seed):
     marks = score.mark(seed, LAGGARD, WRITER, commands=["report"], counts=True)
     assert "sound hardware blamed" not in dict(marks.false) and marks.true > 0

@@ -19,13 +19,17 @@ TRUE = {
     "empty ranks": (7000000006, None),
     "causes that follow one another": (7000000013, None),
 }
-OPEN = {
+MENDED = {
     "a hang as a better balance": (7100000162, "a balance without work"),
     "the share of waiting after a death": (7100000283, "share of waiting"),
     "an overload that a slow link hides": (7100000041, "saving: Overloaded"),
+    "a link before it turns slow": (7100000018, "slow communication"),
+    "a slow link beside a stop, in ticks": (7100000055, "saving: Slow or overloaded host"),
+    "the same in widened windows": (7100000398, "cost of imbalance"),
+}
+OPEN = {
     "a sound link among irregular neighbours": (7000000146, "slow communication"),
     "a slow link among irregular neighbours, in ticks": (7000000167, "waiting for others"),
-    "a link before it turns slow": (7100000018, "slow communication"),
 }
 
 
@@ -34,6 +38,11 @@ def test_nothing_false_is_said_of_an_unlucky_program(seed, cause):
     marks = score.mark(seed, LAGGARD, WRITER)
     assert marks.false == [] and marks.true > 0
     assert cause is None or (f"named: {cause}", True) in [aim[:2] for aim in marks.aims]
+
+
+@pytest.mark.parametrize("seed, kind", MENDED.values(), ids=MENDED)
+def test_what_was_once_false_is_true(seed, kind):
+    assert not is_false(seed, kind)
 
 
 @pytest.mark.xfail(reason="journal/bugs/false_words_on_runs_with_mishaps.md")
