@@ -3,7 +3,7 @@
 
 Four ranks do the same work and meet at a barrier. Two leave after half of the passes, and the others go on.
 
-Promise: P5, docs/exports.md: "A rank that ended early is weighed by the steps in which it ran, or in ticks by the time".
+Promise: P5, docs/exports.md: "A rank that ended early is weighed by the steps in which it ran", or by the time.
 Trigger: the program marks no steps. CONTROL=1 marks them.
 """
 # cores: own
