@@ -6,6 +6,6 @@
 
 **Cause** `make_up_for_absence` in rank_sums.cc scales each early finisher up to the whole run, as the manual says. A rank that never waited has then the same weight as any other, so the weights can show nothing. It finished early because it had less to do.
 
-**Fix** If all chosen blocks have ticks, and the waiting is under a twentieth of the work, a rank that finished keeps its own sum. The dead are still weighed by the time in which they ran.
+**Fix** A rank that finished keeps its own sum if the run has ticks, and no rank waited at all in the later half of the ticks before the first one ended. The dead are still weighed by the time in which they ran.
 
 **Test** `tests/bugs/readers/weights_in_ticks_are_even_for_ranks_that_never_meet.py`.

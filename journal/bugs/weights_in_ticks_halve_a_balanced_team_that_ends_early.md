@@ -6,6 +6,6 @@
 
 **Cause** `ran_apart` takes waits of under 5% for ranks that never meet, but a well-balanced job has as little. Whether they entered a wait throughout would tell the two apart.
 
-**Fix** None. It is open.
+**Fix** The amount of waiting no longer counts. Any wait in the later half of the ticks before the first end shows that ranks meet.
 
 **Test** `tests/bugs/readers/weights_in_ticks_halve_a_balanced_team_that_ends_early.py`, which is expected to fail.

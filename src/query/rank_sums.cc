@@ -118,20 +118,27 @@ class Progress {
   std::vector<double> before_ = {0};  // For each window, and for the end.
 };
 
-// In ticks, ranks that wait for less than a twentieth of their work each went at their own pace.
-bool ran_apart(const Trace& trace, const Selection& selection) {
-  const Range<size_t> blocks = trace.blocks(selection.steps);
+// Whether the run has ticks, and nobody waited between its set-up and the first rank's last tick.
+bool ran_apart(const Trace& trace) {
+  const uint64_t end = std::ranges::min(trace.departures(), {}, &Departure::step).step;
+  if (end < 3) return false;
+  const StepRange steps = {end / 2, end - 1 - end / 2};
+  if (!std::ranges::all_of(trace.windows(steps), &Window::saved)) return false;
+  const Range<size_t> blocks = trace.blocks(steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    if (trace.block(block).cut() == Cut::kSteps) return false;
+    const BlockReader reader(trace, block);
+    if (reader.block().cut() == Cut::kSteps) return false;
+    const std::vector<StepRange>& planes = reader.block().shape.windows;
+    for (size_t region = 0; region < reader.block().columns.size(); ++region) {
+      if (trace.regions()[reader.block().columns[region]].kind != RegionKind::kWait) continue;
+      for (const size_t plane : indexes(planes.size())) {
+        if (steps.overlaps(planes[plane]) &&
+            reader.summary().windows.at(plane, region).max_ns() > 0)
+          return false;
+      }
+    }
   }
-  const auto total_ns = [&](RegionKind kind) {
-    Selection part = selection;
-    part.columns = filtered(indexes(trace.regions().size()),
-                            [&](size_t of) { return trace.regions()[of].kind == kind; });
-    const std::vector<double> sums_ns = sum_by_rank(trace, part);
-    return std::reduce(sums_ns.begin(), sums_ns.end());
-  };
-  return 20 * total_ns(RegionKind::kWait) < total_ns(RegionKind::kWork);
+  return true;
 }
 
 // A rank that left early had no less work for that, so it goes by the part in which it ran. Not so
@@ -141,7 +148,7 @@ void make_up_for_absence(const Trace& trace, const Selection& selection,
   if (trace.departures().empty()) return;
   const Progress progress(trace, trace.windows(selection.steps));
   std::vector<bool> is_done(trace.ranks());
-  if (ran_apart(trace, selection)) {
+  if (ran_apart(trace)) {
     for (const Departure& departure : trace.departures()) {
       for (const RankRange& ranks : departure.ranks)
         std::fill_n(is_done.begin() + ranks.first, ranks.count, !departure.died);
