@@ -1,15 +1,9 @@
 #include "c_library_calls.h"
 
-#include <sys/time.h>
-
-#include <algorithm>
-#include <array>
 #include <cerrno>
 #include <cstring>
-#include <ctime>
 #include <utility>
 
-#include "address.h"
 #include "choice.h"
 #include "outermost_call.h"
 
@@ -30,27 +24,22 @@ enum class Effect : uint8_t {
   kJumps,
 };
 
-// How a sleep's arguments say how long it is.
-enum class Length : uint8_t { kNone, kSeconds, kMs, kUs, kTimeval, kTimespec, kTimespecOnClock };
-
 struct Watched {
   const char* name;
   Effect effect;
-  Length length = Length::kNone;
-  uint8_t argument = 0;
 };
 
-constexpr Watched kWatched[] = {{"clock_nanosleep", Effect::kSleeps, Length::kTimespecOnClock, 2},
-                                {"nanosleep", Effect::kSleeps, Length::kTimespec},
-                                {"sleep", Effect::kSleeps, Length::kSeconds},
-                                {"thrd_sleep", Effect::kSleeps, Length::kTimespec},
-                                {"usleep", Effect::kSleeps, Length::kUs},
+constexpr Watched kWatched[] = {{"clock_nanosleep", Effect::kSleeps},
+                                {"nanosleep", Effect::kSleeps},
+                                {"sleep", Effect::kSleeps},
+                                {"thrd_sleep", Effect::kSleeps},
+                                {"usleep", Effect::kSleeps},
                                 {"sched_yield", Effect::kYields},
                                 {"thrd_yield", Effect::kYields},
-                                {"pselect", Effect::kSelects, Length::kTimespec, 4},
-                                {"select", Effect::kSelects, Length::kTimeval, 4},
-                                {"poll", Effect::kPolls, Length::kMs, 2},
-                                {"ppoll", Effect::kPolls, Length::kTimespec, 2},
+                                {"pselect", Effect::kSelects},
+                                {"select", Effect::kSelects},
+                                {"poll", Effect::kPolls},
+                                {"ppoll", Effect::kPolls},
                                 {"epoll_pwait", Effect::kAwaitsEvents},
                                 {"epoll_wait", Effect::kAwaitsEvents},
                                 {"pthread_cond_clockwait", Effect::kAwaitsCondition},
@@ -69,29 +58,6 @@ using Function = int (*)(Word, Word, Word, Word, Word, Word);
 constinit Function originals[std::size(kWatched)] = {};
 constinit bool is_found = false;
 
-// Up to an hour, or zero if it is not known.
-int64_t asked_ns(const Watched& sleep, const std::array<Word, 5>& arguments) {
-  static constexpr int64_t kMostSeconds = 3600;
-  const auto ns_of = [](int64_t seconds, int64_t ns) {
-    return std::clamp<int64_t>(seconds, 0, kMostSeconds) * 1'000'000'000 +
-           std::clamp<int64_t>(ns, -1'000'000'000, 1'000'000'000 * kMostSeconds);
-  };
-  const Word given = arguments[sleep.argument];
-  if (given == 0) return 0;
-  if (sleep.length == Length::kSeconds) return ns_of(static_cast<uint32_t>(given), 0);
-  if (sleep.length == Length::kMs) return ns_of(0, int64_t{static_cast<int>(given)} * 1'000'000);
-  if (sleep.length == Length::kUs) return ns_of(0, int64_t{static_cast<uint32_t>(given)} * 1000);
-  if (sleep.length == Length::kTimeval) return ns_of(pointer_at<const timeval>(given)->tv_sec, 0);
-  const timespec time = *pointer_at<const timespec>(given);
-  if (sleep.length == Length::kTimespec || (static_cast<int>(arguments[1]) & TIMER_ABSTIME) == 0)
-    return ns_of(time.tv_sec, time.tv_nsec);
-  const auto clock = static_cast<clockid_t>(arguments[0]);
-  if (clock != CLOCK_MONOTONIC && clock != CLOCK_REALTIME) return 0;
-  const int64_t now_ns = clock_ns(clock);
-  return ns_of(std::max<int64_t>(time.tv_sec, 0) - now_ns / 1'000'000'000,
-               std::max<int64_t>(time.tv_nsec, 0) - now_ns % 1'000'000'000);
-}
-
 template <size_t kNumber>
 int in_place_of(Word a0, Word a1, Word a2, Word a3, Word a4, Word a5) {
   constexpr Effect kEffect = kWatched[kNumber].effect;
@@ -106,10 +72,7 @@ int in_place_of(Word a0, Word a1, Word a2, Word a3, Word a4, Word a5) {
   const Nap nap = kEffect == Effect::kYields                             ? Nap::kYield
                   : descriptors != 0 || kEffect >= Effect::kAwaitsEvents ? Nap::kTimedWait
                                                                          : Nap::kSleep;
-  if (!may_nap()) return forward();
-  const int64_t ns = nap == Nap::kSleep ? asked_ns(kWatched[kNumber], {a0, a1, a2, a3, a4}) : 0;
-  if (!begin_nap(nap, reinterpret_cast<uint64_t>(__builtin_return_address(0)), ns))
-    return forward();
+  if (!begin_nap(nap, reinterpret_cast<uint64_t>(__builtin_return_address(0)))) return forward();
   asm(".cfi_personality 0x1b, laggard_on_unwind");  // The thread may be cancelled in here.
   const int result = forward();
   const bool timed_out = kEffect == Effect::kAwaitsCondition   ? result == ETIMEDOUT

@@ -68,7 +68,7 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
       clock_(file.clock()),
       rate_(file.rate()),
-      loop_(file.rate(), /*can_take_back=*/true),
+      loop_(file.rate()),
       sites_(file_, stack_),
       meters_(file, kMostMeters) {
   std::ranges::fill(meter_after_, kNoMeter);
@@ -189,16 +189,13 @@ void CallTimer::start_spin() {
   open_call(call_bid_->purpose.call, *ending.began_at);
 }
 
-bool CallTimer::may_nap() {
-  end_spin();
-  return !is_in_call_ && loop_.may_nap();
-}
-
 // A nap that is known to be part of a wait is booked as it goes, like the poll before it.
-bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns) {
+bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc) {
+  end_spin();
+  if (is_in_call_ || !loop_.may_nap()) return false;
   const auto [now, innermost] = laggard_now();
   if (now == 0 || !loop_.may_be_nap(nap, now) || !is_timed_in(innermost, now)) return false;
-  if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(nap, pc, now, asked_ns)) {
+  if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(nap, pc, now)) {
     is_in_call_ = true;
     book_gap(site_, nullptr, *idle_ticks, now);
     open_call(call_bid_->purpose.call, now);

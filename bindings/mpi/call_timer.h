@@ -27,9 +27,8 @@ class CallTimer {
   void enter(const Call& call);
   void leave(bool polled_in_vain);
 
-  // Around a sleep that the program begins at `pc`. Each is due if the one before returns true.
-  bool may_nap();
-  bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns);
+  // Around a sleep that the program begins at `pc`. The second is due if the first returns true.
+  bool begin_nap(paths::Nap nap, uint64_t pc);
   void end_nap(bool has_slept);
 
   // Both book the work since the last call, which ends here.

@@ -30,12 +30,11 @@ class OtherThread {
       answered_slot_ = now >> paths::Mark::kSlotBits;
   }
 
-  bool may_nap() const { return !is_waiting_ && loop_.may_nap(); }
-  bool begin_nap(const OwnPathFile& file, paths::Nap nap, uint64_t pc, int64_t asked_ns) {
-    if (!is_of_use(file)) return false;
+  bool begin_nap(const OwnPathFile& file, paths::Nap nap, uint64_t pc) {
+    if (is_waiting_ || !loop_.may_nap() || !is_of_use(file)) return false;
     const int64_t now = file.ticks();
     if (!loop_.may_be_nap(nap, now)) return false;
-    const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now, asked_ns);
+    const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now);
     has_counted_nap_ = idle.has_value();
     if (idle) begin_waiting(file, now - *idle, now);
     return true;

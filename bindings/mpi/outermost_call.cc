@@ -58,15 +58,11 @@ LAGGARD_TIMES void before_step() {
   if (counts_bytes) book_bytes();
 }
 
-bool may_nap() {
+bool begin_nap(paths::Nap nap, uint64_t pc) {
   if (outermost.frame != nullptr || is_in_spin()) return false;
-  return timer != nullptr ? timer->may_nap() : outermost.other_thread.may_nap();
-}
-
-bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns) {
-  if (timer != nullptr) return timer->begin_nap(nap, pc, asked_ns);
+  if (timer != nullptr) return timer->begin_nap(nap, pc);
   const OwnPathFile* file = path_file;
-  return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc, asked_ns);
+  return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc);
 }
 
 void end_nap(bool has_slept) {

@@ -56,8 +56,7 @@ void give_up_call();
 
 // See CallTimer.
 void before_step();
-bool may_nap();
-bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns);
+bool begin_nap(paths::Nap nap, uint64_t pc);
 void end_nap(bool has_slept);
 
 }  // namespace laggard::mpi

@@ -37,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
+- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
@@ -699,7 +700,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [loaded_recorder_ends_at_mpi_finalize](loaded_recorder_ends_at_mpi_finalize.md): A program that loads the recorder itself lost its regions after `MPI_Finalize`.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
-- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls was saved as waiting.
 - [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.

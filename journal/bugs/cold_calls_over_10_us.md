@@ -61,4 +61,37 @@ Three runs each took turns on a virtual machine with an AMD EPYC. These are medi
 
 On the Xeon a shallow stack saved 1.7 to 2.8 µs of that first call. A copy in parts would gain about as much, but a site that is visited once would lose its callers, so it was not built. Nor was the new layout.
 
+**One list of places** Readings inside a call showed waits for pages that no list had: the two libraries' tables of addresses, the recorder's entry points, and the C library's way to the kernel's clock.
+Set-up now lists all that a call needs (`src/recorder/library/places.h`), and the first thing in a cold call asks for it. These are medians of runs side by side on the Xeon, after three passes through 128 MB,
+where every call ends a tick and every step names a meter. MPI's own 2 µs are included.
+
+| Design, each with those above | Gain in µs: a region's end, a step, a call, a first call |
+|---|---|
+| One list, fetched before anything else is read. Naming calls no string function | 0 to 1.2; 1.1 to 2.4; 0.2 to 1.2; 0 to 1.2 |
+| A new meter's bid is not sought elsewhere, and a site's bucket is asked for early | -0.7 to 0.5; 1.3 to 2.1; 0.9 to 1.3; 0.1 to 0.5 |
+| The C library's and the loader's tables, for the clock | 0.4 to 1.2; 1.9 to 3.2; 0.5 to 1.2; -0.2 to 1.5 |
+| The kernel's page of clock data too | No more. Not kept |
+
+The later rows were measured on a busier machine than the first. We had expected 4 µs of a call, from the waits that the readings showed. But finding pages and fetching lines have floors of their own:
+
+| Bare operation in that state | µs |
+|---|---|
+| One far page; 8; 32 | 0.7; 1.0; 2.2 to 3.5 |
+| 32 KB of lines, by loads or by any kind of prefetch | 3.0 to 3.8 |
+| Copying 16 KB | 3.6 |
+| `clock_gettime` | 2.8 |
+
+A first call touches about 50 pages and 32 KB, and copies the stack. That alone is 10 µs there. So this recorder cannot keep the limit on that machine, and the one that only appends readings is still the design to try.
+
+Three runs each took turns on the EPYC:
+
+| Median µs, without MPI's own time | Release 1.4.0 | Now |
+|---|---|---|
+| `laggard_end` | 4.7 to 7.1 | 4.5 to 6.5 |
+| `laggard_step` | 8.5 to 10.0 | 8.1 to 9.4 |
+| An MPI call | 6.1 to 6.8 | 5.3 to 6.1 |
+| The first at a site, with 16 KB of stack | 12.3 to 15.1 | 9.6 to 11.1 |
+
+**Cost** Each timed MPI call reads the cycle counter once more.
+
 **Test** `tests/bugs/call_cost/cold_calls_over_10_us.py`, which is expected to fail. `test_a_call_after_long_work_touches_little` bounds each call's pages, lines and instructions.

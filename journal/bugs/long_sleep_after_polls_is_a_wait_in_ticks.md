@@ -6,8 +6,13 @@
 
 **Cause** Only a sleep's end shows that it was no nap, and the ticks are saved before that.
 
-**Fix** The wrapper reads how long the sleep is to last. One of over four times the loop's last nap is work until a poll follows, which is the rule that its end already applied.
+**Fix** It is open. We had the wrapper read how long the sleep was to last, and took one of over four times the loop's last nap for work until a poll followed. The script passed.
+But an independent test of that fix, by a model, found two new faults, so it was undone:
 
-**Cost** If a poll does follow, the ticks that were saved meanwhile have it as work, like [a loop's first long rest](long_timed_wait_between_polls_is_work_in_ticks.md). Naps that only double are not affected.
+- A loop that polls quickly, sleeps for 12 s and polls again had 7 s of that saved as work. Until the sleep ends, it has made the same calls as the script's program. So no guess is right for both.
+- A sleep with a bad pointer killed the program, where it fails with `EFAULT`.
 
-**Test** `tests/bugs/polls/long_sleep_after_polls_is_a_wait_in_ticks.py`, which failed before, and `PollingLoopTest.ASleepThatAsksForFarMoreThanTheLoopsNapsIsNoWaitFromItsStart`.
+What is left is to state an error for such ticks. For that, the agent would have to learn that a rest is undecided.
+
+**Test** `tests/bugs/polls/long_sleep_after_polls_is_a_wait_in_ticks.py`, which is expected to fail. `longer_sleep_between_polls_is_work_in_ticks.py` and
+`in_process/sleep_with_a_bad_pointer_kills_program.py` guard against those two faults.

@@ -6,10 +6,8 @@
 
 **Cause** Only a timed wait's end shows that it was a nap, and the ticks are saved before that.
 
-**Fix** Once a timed wait of over a second has run out between two polls, the next from that place is waiting from its start. If it is woken, the recorder takes that back, though not from ticks
-that are saved by then. Other threads' books cannot take anything back, so they are as before. The same program now has 17 of its 24 s.
+**Fix** It is open. We took a timed wait for a nap from its start, once one of over a second had run out at that place. The script then had 16 to 17 of its 24 s, since the first rest still proves itself too late.
+But an independent test of that fix, by a model, had such a wait woken after 8 s, and most of that was saved as waiting. So it was undone. As with [a long sleep](long_sleep_after_polls_is_a_wait_in_ticks.md),
+no guess is right for both, and what is left is to state an error.
 
-**Still open** The loop's first such rest. Until it ends, the program has done just what one does that polls once and then waits for its workers, and a tick must be saved within seconds.
-So no guess is right for both. Those ticks could state an error, but the agent does not learn that a rest is undecided.
-
-**Test** `tests/bugs/polls/long_timed_wait_between_polls_is_work_in_ticks.py`, which is expected to fail. `PollingLoopTest.OnlyALongTimedWaitThatHasRunOutBeforeIsAWaitFromItsStart` tests the fix.
+**Test** `tests/bugs/polls/long_timed_wait_between_polls_is_work_in_ticks.py`, which is expected to fail. `woken_wait_after_a_rest_is_a_wait_in_ticks.py` guards against the other fault.

@@ -28,7 +28,7 @@ Timing only some polls cannot be right: a long poll or long work would hide amon
 read and could catch it costs more than the counter. Even a wrapper that does nothing passes 1%. Polls from several places in
 turn, those of other threads, and on x86-64 those under another clock than the counter still take the long way.
 
-The short way has since fallen off the cliff on an EPYC too. In three alternating runs the loop lost 115 to 123%, and under release 1.4.0 122 to 124%.
+The short way has since fallen off the cliff on an EPYC too. In three alternating runs the loop lost 115 to 123%, and under release 1.4.0 122 to 124%. Three later pairs gave 119 to 126% and 112 to 117%.
 On a Xeon (model 207) it does so as well, and the loop loses 160 to 230%. There any reading of the clock does. These stand-ins ran on three ranks,
 with rounds of 117 to 134 ns.
 

@@ -73,6 +73,9 @@ Each row is four runs at once on four cores, which is harsher than before, and a
 We did not measure the two halves of the last two rows apart. The stated errors of this 9 s run are still about 3 s.
 `WorkProfile.QueueingTakesNoSleepFromLongVisits` and `StretchTest.LongVisitsThatRecurKeepTheirSmallFunctions` test the first three changes.
 
+Ten later runs of that seed, two of them alone on four cores, had 6 to 13% in a wrong function. In one of those two, `read_in` had 1.03 ± 0.75 s for 1.91. So a busy host is not needed.
+`tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs it, and is expected to fail.
+
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
 two of the causes.

@@ -9,4 +9,4 @@
 **Fix** It is open, and nothing was built. The library could define `_exit` itself, but that is also called in signal handlers and after `vfork`, and a library that comes by `dlopen` would not get it.
 Only recent kernels tell a process's status to another than its parent.
 
-**Test** `tests/bugs/ends/underscore_exit_0_is_a_death.py`, which is expected to fail.
+**Test** `tests/bugs/ends/underscore_exit_0_is_a_death.py` and `loaded_recorder_makes_exit_after_finalize_a_death.py`, which are expected to fail.

@@ -43,4 +43,7 @@ Three runs each of 37 s took turns on a virtual machine with 32 AMD EPYC cores. 
 
 In the run with 1.20% the host held the cores back three times as much as in the next two, and the stores alone took five times their usual time. It still passes the limit, so the bug stays open.
 
+Three more pairs on such a machine gave 1.02, 0.92 and 0.96%, and 1.31, 1.49 and 1.48% for release 1.4.0. The tracer's processes took 0.51 to 0.61% of that, the samples 0.17% and the wrappers 0.20 to 0.23%.
+So there is no slack on a quiet host either. The rarer ticks and looks have not been tried together with the moves.
+
 **Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails if any round passes 1%.

@@ -43,12 +43,7 @@ class PollingLoop {
   static constexpr int64_t kSpinGapNs = 1000;
 
   PollingLoop() = default;
-  // A timed wait may yet be woken. So it passes for a nap from its start only if the books can take
-  // that back, and the loop's are so long that ticks are saved meanwhile.
-  explicit PollingLoop(TickRate rate, bool can_take_back = false)
-      : rate_(rate),
-        spin_gap_(rate.to_ticks(kSpinGapNs)),
-        least_known_wait_(can_take_back ? rate.to_ticks(kLongWaitNs) : INT64_MAX) {}
+  explicit PollingLoop(TickRate rate) : spin_gap_(rate.to_ticks(kSpinGapNs)) {}
 
   // Whether the last call was this very one, and polled in vain.
   bool is_repeated_by(const Call& call) const {
@@ -137,16 +132,13 @@ class PollingLoop {
 
   // A loop's first nap proves to be one when the next poll comes. One like it, from the same place
   // and as soon after the poll, is waiting from its start. Then this returns what begin_call would.
-  // `asked_ns` is how long a sleep is to last, or zero if that is not known.
-  std::optional<int64_t> begin_nap(Nap nap, uint64_t pc, int64_t now, int64_t asked_ns = 0) {
+  std::optional<int64_t> begin_nap(Nap nap, uint64_t pc, int64_t now) {
     nap_began_at_ = now;
     nap_pc_ = pc;
     const int64_t delay = now - changed_at_;
-    is_in_known_nap_ = pc == known_nap_.pc && !has_napped_ && napped_ == 0 &&
-                       delay <= 2 * known_nap_.delay + longest_delay() &&
-                       asked_ns <= rate_.to_ns(longest_nap()) &&
-                       (nap != Nap::kTimedWait || known_nap_.ticks >= least_known_wait_);
-    if (napped_ == 0) latest_nap_ = {pc, delay};
+    is_in_known_nap_ = nap != Nap::kTimedWait && pc == known_nap_.pc && !has_napped_ &&
+                       napped_ == 0 && delay <= 2 * known_nap_.delay + longest_delay();
+    if (napped_ == 0) latest_nap_ = {nap == Nap::kTimedWait ? 0 : pc, delay};
     if (!is_in_known_nap_) return {};
     worked_after_idle_ = 0;
     return idle_part_of(delay, now);
@@ -158,7 +150,7 @@ class PollingLoop {
     if (began_at == 0) return false;
     if (napped_ == 0) latest_nap_.ticks = now - began_at;
     if (std::exchange(is_in_known_nap_, false)) {
-      has_napped_ = has_slept && latest_nap_.ticks <= longest_nap();
+      has_napped_ = latest_nap_.ticks <= kLongestOfNaps * known_nap_.ticks + longest_delay();
       changed_at_ = has_napped_ ? now : began_at;
       if (has_napped_) return true;
     }
@@ -203,7 +195,6 @@ class PollingLoop {
   // More than lie between two writes: a flush, an unlock and a lock.
   static constexpr int kCallsOfPolling = 4;
   static constexpr int64_t kScale = 64;
-  static constexpr int64_t kLongWaitNs = 1'000'000'000;
 
   struct PastNap {
     uint64_t pc = 0;
@@ -212,7 +203,6 @@ class PollingLoop {
   };
 
   int64_t longest_delay() const { return kGapsBeforeTimedWait * spin_gap_; }
-  int64_t longest_nap() const { return kLongestOfNaps * known_nap_.ticks + longest_delay(); }
   bool is_spinning() const { return spun_in_polls_ + spun_in_gaps_ >= kSpinGaps * spin_gap_; }
 
   // A spin loses its core inside its polls and between them, as their lengths are. So a gap amid a
@@ -235,9 +225,7 @@ class PollingLoop {
     return napped_;
   }
 
-  TickRate rate_;
   int64_t spin_gap_ = 0;
-  int64_t least_known_wait_ = INT64_MAX;
   int64_t changed_at_ = 0;
   // Of the last call.
   uint64_t pc_ = 0;

@@ -109,30 +109,6 @@ TEST_F(PollingLoopTest, ASleepFromALoopsPlaceIsWorkUnlessItIsLikeItsNaps) {
   }
 }
 
-TEST_F(PollingLoopTest, ASleepThatAsksForFarMoreThanTheLoopsNapsIsNoWaitFromItsStart) {
-  for (const int64_t asked_ns : {2 * kMs, 8000 * kMs}) {
-    for (int round = 0; round < 3; ++round, poll()) nap(kMs);
-    EXPECT_EQ(loop_.begin_nap(Nap::kSleep, 7, now_, asked_ns).has_value(), asked_ns == 2 * kMs);
-    loop_.end();
-  }
-}
-
-TEST_F(PollingLoopTest, OnlyALongTimedWaitThatHasRunOutBeforeIsAWaitFromItsStart) {
-  for (const bool can_take_back : {false, true}) {
-    for (const int64_t ns : {kMs, 5000 * kMs}) {
-      loop_ = PollingLoop(TickRate(), can_take_back);
-      poll();
-      nap(ns, 7, Nap::kTimedWait);
-      poll();
-      EXPECT_EQ(loop_.begin_nap(Nap::kTimedWait, 7, now_).has_value(), can_take_back && ns > kMs);
-      EXPECT_FALSE(loop_.end_nap(/*has_slept=*/false, now_ += ns / 2));
-      idle_ns_ = 0;
-      poll();
-      EXPECT_EQ(idle_ns_, 0);
-    }
-  }
-}
-
 TEST_F(PollingLoopTest, WorkAfterANapStaysAfterIt) {
   poll();
   for (const int64_t idle_ns : {int64_t{0}, kMs}) {  // Once, it is no nap.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""In ticks, a loop of polls has its first rest of many seconds in a timed wait saved as work.
+"""In ticks, a loop of polls that rests for seconds in a timed wait is saved as work.
 
 Trigger: plain use. A rank polls, and rests for 12 s in `sem_timedwait`, twice. CONTROL=1 rests for 4 ms at a time.
 """
