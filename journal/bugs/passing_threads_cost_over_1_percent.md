@@ -15,5 +15,6 @@ In three alternating runs on a quiet host, all of the tracer took 0.78 to 0.93%,
 **Cost** In a long run, such functions' errors are about twice as wide: 5.8 s against 3.3 in a run of 38 s.
 
 In three runs each in turn on an AMD EPYC, the tracer took 0.95 to 1.04% of a core, and release 1.4.0 took 1.76 to 2.06%. So the limit has no slack there.
+On four cores of a busy Xeon, three later runs took 0.71 to 0.85%, and one of release 1.4.0 took 1.29%.
 
 **Test** `bench/recorder/limits.py`, which fails above 1%.

@@ -10,7 +10,7 @@ overloaded there.
 `extend_regions` gives one region, or none.
 
 **Fix** That waiting goes to all the regions that have a tenth of the waiting which is still marked. Each row's regions share it by their times, and all of it counts in their stated errors.
-The two regions now have 0.3 s of work.
+The two regions now have 0.2 to 0.8 s of work in ten runs, but each states an error of about 9 s. The script needs three cores: on two, it had 2.4 s even without a pause, presumably since its threads then queue to wake.
 
 **Still open** A region that had such waits only in the unmarked time keeps them as exact work. A longer list of marks would only move the limit, at 4 kB for each second and rank.
 The process could add the waiting up by region, but not whether the recording thread slept then, which only the agent sees.
