@@ -6,6 +6,6 @@
 
 **Cause** `regular_columns` drops every rare region, also one whose time the counts explain. It could keep those in which most ranks work and a count has a cost.
 
-**Fix** None. It is open.
+**Fix** A rare region is left out only if no count has any of its time.
 
-**Test** `tests/bugs/counts/speeds_leave_out_the_main_work_if_it_is_rare.py`, which is expected to fail.
+**Test** `tests/bugs/counts/speeds_leave_out_the_main_work_if_it_is_rare.py`, which failed before.

@@ -80,9 +80,12 @@ std::span<const size_t> counted_planes(const CountSample& counts, const Peers& p
   return all.first(end);
 }
 
-// A region that runs only now and then, as input and output do, says nothing of a rank's speed.
-std::vector<size_t> regular_columns(const Series& series, const std::vector<size_t>& columns) {
+// A region that runs only now and then, and follows no count, says nothing of a rank's speed. It is
+// input or output as a rule.
+std::vector<size_t> regular_columns(const Series& series, std::span<const Cost> costs,
+                                    const std::vector<size_t>& columns) {
   const auto regular = filtered(columns, [&](size_t column) {
+    if (sum(costs[column].unit_ns) + sum(costs[column].unsure_ns) > 0) return true;
     const auto runs = [&](size_t moment) { return series.load_of(moment, column).max_ns > 0; };
     return std::ranges::count_if(indexes(series.moments.size()), runs) >=
            kLeastShareOfSteps * series.moments.size();
@@ -140,7 +143,7 @@ std::string costs_as_json(const query::Trace& trace, const query::Selection& sel
     group["regions"] = mapped(
         columns, [&](size_t of) { return cost_json(trace, trace.regions()[of].name, costs[of]); });
     group["ranks"] = ranks;
-    const std::vector<size_t> regular = regular_columns(series, columns);
+    const std::vector<size_t> regular = regular_columns(series, costs, columns);
     const std::map<uint32_t, double> speeds =
         speeds_of(counts, cost_of(costs, regular), regular, peers);
     group["speeds"] = mapped(ranks, [&](uint32_t of) {

@@ -1,5 +1,6 @@
 #include "analysis/costs/reasons.h"
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -32,9 +33,7 @@ class Judge {
         transfers_(transfers),
         findings_(findings),
         costs_(fit_costs(counts, peers)),
-        unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {
-    allow_for_balanced_hosts(counts, peers, costs_);
-  }
+        unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {}
 
   void explain_findings() {
     for (Finding& finding : findings_) {
@@ -64,19 +63,22 @@ class Judge {
           });
     }
     for (const Unit unit : {Unit::kHost, Unit::kRank}) {
-      add_each(
-          unit,
-          [&](size_t plane, const auto& ranks) {
-            std::vector<double> line = expected_ns(counts_, cost, {&plane, 1}, ranks);
-            std::ranges::transform(counts_.ns(work, {&plane, 1}, ranks), line, line.begin(),
-                                   [](double ns, double due_ns) { return ns / (due_ns + 1); });
-            return line;
-          },
-          [&](const Sides& sides) {
-            const std::optional<Reason> sure = reason_of_slowness(sides, work);
-            return sure || unit != Unit::kHost ? sure : reason_of_balanced_host(sides, work);
-          });
+      add_each(unit, slowness(cost), [&](const Sides& sides) {
+        const std::optional<Reason> sure = reason_of_slowness(sides, work);
+        return sure || unit != Unit::kHost ? sure : reason_of_balanced_host(sides, work);
+      });
     }
+  }
+
+  // Many hosts that were given less hide what a unit costs. Only they are judged by a supposed
+  // cost.
+  void add_balanced_hosts() {
+    const std::vector<size_t> work = work_columns(trace_);
+    const std::vector<double> fitted_ns = cost_of(costs_, work).unit_ns;
+    allow_for_balanced_hosts(counts_, peers_, costs_);
+    if (const Cost cost = cost_of(costs_, work); cost.unit_ns != fitted_ns)
+      add_each(Unit::kHost, slowness(cost),
+               [&](const Sides& sides) { return reason_of_balanced_host(sides, work); });
   }
 
   void add_hidden_links() {
@@ -104,6 +106,18 @@ class Judge {
     double ns = 0;
     std::vector<double> parts_ns;
   };
+
+  // Each rank's work in a plane, over what it should take.
+  std::function<std::vector<double>(size_t, std::span<const uint32_t>)> slowness(
+      const Cost& cost) const {
+    return
+        [this, cost, work = work_columns(trace_)](size_t plane, std::span<const uint32_t> ranks) {
+          std::vector<double> line = expected_ns(counts_, cost, {&plane, 1}, ranks);
+          std::ranges::transform(counts_.ns(work, {&plane, 1}, ranks), line, line.begin(),
+                                 [](double ns, double due_ns) { return ns / (due_ns + 1); });
+          return line;
+        };
+  }
 
   bool is_named(uint32_t rank, bool with_reason = false) const {
     return std::ranges::any_of(findings_, [&](const Finding& of) {
@@ -482,6 +496,7 @@ void add_reasons(const Input& input, std::vector<Finding>& findings) {
     Judge judge(counts, peers, transfers, findings);
     judge.explain_findings();
     judge.add_outliers();
+    judge.add_balanced_hosts();
     // Otherwise a host may only be waiting for a partner that the model lacks.
     if (knows_partners) judge.add_hidden_links();
   }

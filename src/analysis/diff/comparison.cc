@@ -178,13 +178,15 @@ RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
 }
 
 // Whether a step of one run is the sum of more of the program's than one of the other is. Their
-// labels then rise that many times as fast, and their work is nearer to that ratio than to none.
+// labels then rise a whole number of times as fast, and their work is far nearer to that ratio than
+// to none.
 bool sum_steps_differently(const RunProfile& a, const RunProfile& b) {
-  if (std::min(a.label_stride, b.label_stride) <= 0) return false;
+  const auto [less, more] = std::minmax(a.label_stride, b.label_stride);
+  if (less <= 0 || more % less != 0) return false;
   const double ratio = std::log(1.0 * b.label_stride / a.label_stride);
   const double work_ratio =
       std::log((b.work.mean_ns + 1) / b.saved_steps / (a.work.mean_ns + 1) * a.saved_steps);
-  return std::abs(work_ratio - ratio) < std::abs(work_ratio);
+  return 2 * std::abs(work_ratio - ratio) < std::abs(work_ratio);
 }
 
 // Whether both totals are the time of the same job. That of a range of times or of ticks is only
