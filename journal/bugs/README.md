@@ -873,6 +873,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
+- [host_that_is_slow_in_one_region_is_missed](host_that_is_slow_in_one_region_is_missed.md): A slow host with less work is missed if it is as quick as any in a small region.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
 - [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.

@@ -6,6 +6,6 @@
 
 **Cause** `are_as_quick` takes a slow machine for slow in every region. So one region gives the host a say in the fit of all, also where the others' counts show the cost.
 
-**Fix** None. It is open.
+**Fix** That say is given only where the other ranks' counts are even, and the rank is done earlier than they are. A balancer would have made it take as long.
 
-**Test** `tests/bugs/counts/host_that_is_slow_in_one_region_is_missed.py`, which is expected to fail.
+**Test** `tests/bugs/counts/host_that_is_slow_in_one_region_is_missed.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** The fit gives ranks with far fewer units no say, so `without_needless_fixed_part` gives the fixed region to the cells. The finding then takes that for sure, since another region has a measured cost, though there the host is as quick as any.
 
-**Fix** A rank with fewer units has a say in the fit if it is as quick for each as the others in some large region, since a slow machine is slow in all. A fixed part of over half is unsure also beside a fitted cost, and the unsure time is not expected to shrink with a rank's units.
+**Fix** A rank with fewer units has a say in the fit if it is as quick for each as the others in some large region, and [is done earlier than they are](host_that_is_slow_in_one_region_is_missed.md). A fixed part of over half is unsure also beside a fitted cost, and the unsure time is not expected to shrink with a rank's units.
 
 **Test** `tests/bugs/counts/sound_host_with_fewer_cells_is_called_slow.py`.

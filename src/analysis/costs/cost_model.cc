@@ -287,8 +287,8 @@ bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const 
   return 2 * std::ranges::count_if(some, is_filled) > std::ssize(some);
 }
 
-// Whether each rank takes no longer for a unit than the middle one in some large region. A slow
-// machine is slow in all of them.
+// Whether each rank is done earlier than the middle one, and takes as long for a unit in some large
+// region. A balancer would have given a slow machine enough to take as long as the others.
 std::vector<bool> are_as_quick(const CountSample& counts, std::span<const size_t> planes,
                                std::span<const uint32_t> ranks, std::span<const double> units) {
   const Series& series = counts.input.series;
@@ -303,6 +303,10 @@ std::vector<bool> are_as_quick(const CountSample& counts, std::span<const size_t
           quick[i] || (ns[i] * usual < kEvenRatio * due_ns && kEvenRatio * ns[i] * usual > due_ns);
     }
   }
+  const std::vector<double> all_ns = counts.ns(work_columns(counts.input.trace), planes, ranks);
+  for (const double most_ns = (1 - kLeastExcess) * median(all_ns);
+       const size_t i : indexes(all_ns.size()))
+    quick[i] = quick[i] && all_ns[i] < most_ns;
   return quick;
 }
 
@@ -361,7 +365,12 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
       const std::vector<double> line = counts.units(count, planes, own);
       const double fewest =
           std::min(median(line) / kEvenRatio, median(line) - kFarDeviations * spread(line));
-      const std::vector<bool> quick = are_as_quick(counts, planes, own, line);
+      // Where the others' numbers differ, those show the cost by themselves.
+      const auto [least, most] =
+          std::ranges::minmax(filtered(line, [&](double of) { return of >= fewest; }));
+      const std::vector<bool> quick = most < kEvenRatio * least
+                                          ? are_as_quick(counts, planes, own, line)
+                                          : std::vector<bool>(line.size());
       return mapped(indexes(line.size()),
                     [&](size_t i) { return line[i] >= fewest || quick[i] ? 1.0 : 0; });
     });
