@@ -831,6 +831,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_takes_every_second_step_for_noise](diff_takes_every_second_step_for_noise.md): `diff` takes a change in every second step for noise, up to 18%.
 - [diff_takes_labels_of_time_for_summed_steps](diff_takes_labels_of_time_for_summed_steps.md): `diff` takes steps for summed ones if their labels rise 2% faster.
 - [diff_takes_summed_steps_for_slower_ones](diff_takes_summed_steps_for_slower_ones.md): `diff` calls the same program many times slower if one run summed its steps.
+- [diff_takes_sums_of_ten_for_slower_sums_of_four](diff_takes_sums_of_ten_for_slower_sums_of_four.md): `diff` calls the same program slower if one run summed four steps and the other ten.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
@@ -932,6 +933,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
 - [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
+- [shared_final_output_halves_rank_0s_speed](shared_final_output_halves_rank_0s_speed.md): One final output still halves rank 0's exported speed if the others take a small part in it.
 - [short_tick_inflates_an_averaged_share](short_tick_inflates_an_averaged_share.md): In averaged ticks, a share of the time could be far too high.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_cores_after_a_slow_host_go_unnamed](slow_cores_after_a_slow_host_go_unnamed.md): Two slow cores after a slow host got no finding.

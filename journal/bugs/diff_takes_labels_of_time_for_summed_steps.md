@@ -6,6 +6,6 @@
 
 **Cause** `sum_steps_differently` holds for any ratio of strides on the side of the work's change, however near 1. Summing gives a ratio of whole numbers, and the work would be near it.
 
-**Fix** The one stride must be a multiple of the other, and the work twice as near to that ratio as to none.
+**Fix** The one stride must be 1.2 times the other, and the work twice as near to that ratio as to none.
 
 **Test** `tests/bugs/diff/diff_takes_labels_of_time_for_summed_steps.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** `sum_steps_differently` asks that one stride be a multiple of the other. Its other test, that the work is near the strides' ratio, would do for any ratio far from 1.
 
-**Fix** None. It is open.
+**Fix** Any ratio of the strides from 1.2 on counts, if the work is twice as near to it as to none.
 
-**Test** `tests/bugs/diff/diff_takes_sums_of_ten_for_slower_sums_of_four.py`, which is expected to fail.
+**Test** `tests/bugs/diff/diff_takes_sums_of_ten_for_slower_sums_of_four.py`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause** `regular_columns` keeps a rare region that has any cost of a count, also a supposed one, and though no cell was counted in its step.
 
-**Fix** None. It is open.
+**Fix** A rare region must also run three times or more to count.
 
-**Test** `tests/bugs/counts/shared_final_output_halves_rank_0s_speed.py`, which is expected to fail.
+**Test** `tests/bugs/counts/shared_final_output_halves_rank_0s_speed.py`, which failed before.

@@ -140,7 +140,17 @@ std::optional<double> cost_ns(const Series& series, const Regrids& regrids) {
         (regrids.column ? series.load_of(i, *regrids.column).max_ns : moment.work.mean_ns));
   }
   const double ns = regrids.column ? mean(times[1]) : median(times[1]);
-  return std::max(ns - median(times[0]), 0.0) * times[1].size() / regrids.moments.size();
+  const double more_ns = std::max(ns - median(times[0]), 0.0);
+  // Where load falls by itself, the step is no longer than the next, but for the waiting for those
+  // that were still behind.
+  const auto longer_ns = [&](size_t i) {
+    const Moment& own = series.moments[i];
+    const Moment& next = series.moments[i + 1];
+    return std::max(own.work.mean_ns - next.work.mean_ns,
+                    own.recorded_ns - next.recorded_ns - series.moments[i - 1].work.imbalance_ns());
+  };
+  if (!regrids.column && 2 * median(mapped(regrids.moments, longer_ns)) < more_ns) return 0;
+  return more_ns * times[1].size() / regrids.moments.size();
 }
 
 }  // namespace

@@ -80,15 +80,16 @@ std::span<const size_t> counted_planes(const CountSample& counts, const Peers& p
   return all.first(end);
 }
 
-// A region that runs only now and then, and follows no count, says nothing of a rank's speed. It is
-// input or output as a rule.
+// A region that runs only now and then says nothing of a rank's speed, unless it follows a count
+// and runs more often than input and output at the run's ends do.
 std::vector<size_t> regular_columns(const Series& series, std::span<const Cost> costs,
                                     const std::vector<size_t>& columns) {
   const auto regular = filtered(columns, [&](size_t column) {
-    if (sum(costs[column].unit_ns) + sum(costs[column].unsure_ns) > 0) return true;
-    const auto runs = [&](size_t moment) { return series.load_of(moment, column).max_ns > 0; };
-    return std::ranges::count_if(indexes(series.moments.size()), runs) >=
-           kLeastShareOfSteps * series.moments.size();
+    const auto moments = filtered(boost::irange<uint32_t>(series.moments.size()),
+                                  [&](size_t of) { return series.load_of(of, column).max_ns > 0; });
+    const bool has_a_count = sum(costs[column].unit_ns) + sum(costs[column].unsure_ns) > 0;
+    return moments.size() >= kLeastShareOfSteps * series.moments.size() ||
+           (has_a_count && query::ranges_of(moments).size() > 2);
   });
   return regular.empty() ? columns : regular;
 }

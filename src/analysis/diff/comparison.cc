@@ -26,6 +26,8 @@ constexpr size_t kParts = 16;
 constexpr double kLeastRhythm = 3;
 // A spike stands above the steps within so many of it.
 constexpr size_t kSpikeReach = 3;
+// Labels whose strides are nearer than this ratio are a time, and no count of summed steps.
+constexpr double kLeastSumRatio = 1.2;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
 constexpr double kLikeWork = 1.1;
 
@@ -178,11 +180,11 @@ RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
 }
 
 // Whether a step of one run is the sum of more of the program's than one of the other is. Their
-// labels then rise a whole number of times as fast, and their work is far nearer to that ratio than
-// to none.
+// labels then rise that many times as fast, and their work is far nearer to that ratio than to
+// none.
 bool sum_steps_differently(const RunProfile& a, const RunProfile& b) {
   const auto [less, more] = std::minmax(a.label_stride, b.label_stride);
-  if (less <= 0 || more % less != 0) return false;
+  if (less <= 0 || more < kLeastSumRatio * less) return false;
   const double ratio = std::log(1.0 * b.label_stride / a.label_stride);
   const double work_ratio =
       std::log((b.work.mean_ns + 1) / b.saved_steps / (a.work.mean_ns + 1) * a.saved_steps);
