@@ -6,6 +6,6 @@
 
 **Cause** `ran_apart` now reads the summaries from half way to the first departure, whatever steps are selected, and damage there throws.
 
-**Fix** None. It is open.
+**Fix** It looks only at the selected steps.
 
 **Test** `tests/bugs/readers/weights_fail_on_damage_outside_their_steps.py`, which is expected to fail.

@@ -118,11 +118,15 @@ class Progress {
   std::vector<double> before_ = {0};  // For each window, and for the end.
 };
 
-// Whether the run has ticks, and nobody waited between its set-up and the first rank's last tick.
-bool ran_apart(const Trace& trace) {
-  const uint64_t end = std::ranges::min(trace.departures(), {}, &Departure::step).step;
-  if (end < 3) return false;
-  const StepRange steps = {end / 2, end - 1 - end / 2};
+// Whether those are ticks, and nobody waited in the later half of them before the first rank left.
+bool ran_apart(const Trace& trace, StepRange chosen) {
+  uint64_t end = chosen.end();
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > chosen.first) end = std::min(end, departure.step);
+  }
+  if (end < chosen.first + 3) return false;
+  const uint64_t middle = std::midpoint(chosen.first, end);
+  const StepRange steps = {middle, end - 1 - middle};
   if (!std::ranges::all_of(trace.windows(steps), &Window::saved)) return false;
   const Range<size_t> blocks = trace.blocks(steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
@@ -148,7 +152,7 @@ void make_up_for_absence(const Trace& trace, const Selection& selection,
   if (trace.departures().empty()) return;
   const Progress progress(trace, trace.windows(selection.steps));
   std::vector<bool> is_done(trace.ranks());
-  if (ran_apart(trace)) {
+  if (ran_apart(trace, selection.steps.within({0, trace.steps()}))) {
     for (const Departure& departure : trace.departures()) {
       for (const RankRange& ranks : departure.ranks)
         std::fill_n(is_done.begin() + ranks.first, ranks.count, !departure.died);
