@@ -10,4 +10,9 @@ freed the ended ranks' segments. Nobody was then in touch to show that the job w
 
 **Fix** Once all ranks that are heard have ended, only the second wait counts. So that gap can be marked up to one deadline later than before.
 
-**Test** `ends/returning_aggregator_leaves_the_run_open` and `salvage/deadline_after_the_last_rank_frees_rows`.
+An independent test of that fix, by a model, found that the run still never ended if the root failed during the wait. A new root supposed that running ranks had been heard until just before,
+so older ends said nothing to it. Heartbeats now say when a running rank was last heard, once the job seems over.
+
+A successor that has heard no heartbeat for 8 s still supposes so. We tried to show that by restarting a run's only aggregator, but that run ended.
+
+**Test** `ends/returning_aggregator_leaves_the_run_open`, `ends/new_root_never_gives_up_on_a_lost_host` and `salvage/deadline_after_the_last_rank_frees_rows`.

@@ -28,7 +28,8 @@ GapWords words_for(const Gap& gap) {
        {"out_of_reach", "only stores that were then lost or out of reach had taken them"}},
       {format::Gap::CLOCKS_APART,
        {"clocks_apart", "a host's calendar was wrong, and its agent came too late to correct it"}},
-      {format::Gap::OVER_LIMIT, {"over_limit", "the time added to a region passed 39 hours"}},
+      {format::Gap::OVER_LIMIT,
+       {"over_limit", "a count or an added time passed 2^47 - 1, so count in larger units"}},
       {format::Gap::UNCODABLE, {"uncodable", "the encoder failed on it"}},
       // Programs that read release 1.0's reasons know this one, and the row did never arrive.
       {format::Gap::RING_DAMAGED, {"missing", "a recorder's ring was overwritten or unreadable"}},

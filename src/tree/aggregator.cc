@@ -315,6 +315,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
   launched_ns_ = heartbeat.launched_ns();
+  heard_running_ns_ = heartbeat.heard_running_ns();
   if (heartbeat.has_ledger()) roll_.hear(heartbeat.ledger());
   if (heartbeat.wants_ledger() && roll_.step() > 0) {
     wire::Message answer;
@@ -527,6 +528,7 @@ void Aggregator::follow_election() {
         std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_, cluster_,
                                settings_, index_, plan_, follows_rival, has_restarted);
     root_->recall(roll_.ledger());
+    if (io_.now() - heartbeat_due_at_ < kReconnection) root_->resume_hearing(heard_running_ns_);
     election_.won(io_.now());
   }
 }
@@ -573,6 +575,7 @@ void Aggregator::send_heartbeats(bool may_relay) {
   if (root_->take_news_of_roll()) *message.mutable_heartbeat()->mutable_ledger() = root_->ledger();
   message.mutable_heartbeat()->set_wants_ledger(root_->may_lack_ends());
   message.mutable_heartbeat()->set_launched_ns(root_->launched_ns());
+  message.mutable_heartbeat()->set_heard_running_ns(root_->heard_running_ns());
   if (!root_->leaves_know_roll())
     *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {

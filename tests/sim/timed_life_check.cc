@@ -246,6 +246,10 @@ class TimedLifeCheck final : public LifeCheck {
     end_stretch();
     follows_gap_ = false;
     for (const Process& process : processes_) {
+      // One that was ahead of the others, and whose death is in the windows before the gap.
+      if (process.state == State::kDied && !follows_ticks && values_[process.rank] == Values{} &&
+          places_[process.rank].ns >= process.last_call_ns)
+        continue;
       const int64_t ns = own_step == 0                     ? process.start_ns
                          : own_step > process.steps.size() ? process.end_ns
                                                            : process.steps[own_step - 1].end_ns;

@@ -50,9 +50,7 @@ uint64_t Patience::overdue_end(const Standing& at, uint64_t block_steps, net::Ti
   if (gave_up_on_last_rows(progress, now)) return progress.recorded();
   // A gap for the deadline would free the ended ranks' rows, which giving up on the last ones
   // keeps. And nobody would be left in touch to show that the job is over.
-  const bool seems_over =
-      progress.active() == 0 && progress.some_ended() && last_heard_have_ended();
-  if (seems_over || at.is_resting || now - moved_at_ < kStall) return 0;
+  if (seems_over(progress) || at.is_resting || now - moved_at_ < kStall) return 0;
   return past_deadline_end(at, block_steps, now);
 }
 
@@ -70,6 +68,10 @@ uint64_t Patience::past_deadline_end(const Standing& at, uint64_t block_steps,
 // Ranks that had ended well before the last running one was heard say nothing of the job's end.
 bool Patience::last_heard_have_ended() const {
   return rank_ended_at_ >= heard_running_at_ - kSilence - kBeat - kLate;
+}
+
+bool Patience::seems_over(const wire::Progress& progress) const {
+  return progress.active() == 0 && progress.some_ended() && last_heard_have_ended();
 }
 
 bool Patience::gave_up_on_last_rows(const wire::Progress& progress, net::Time now) const {

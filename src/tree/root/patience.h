@@ -45,6 +45,10 @@ class Patience {
   // When rows last came, or could not.
   net::Time moved_at() const { return moved_at_; }
   net::Time restarted_at() const { return restarted_at_; }
+  // As in the heartbeat, or zero.
+  int64_t last_running_ns(const wire::Progress& progress) const {
+    return seems_over(progress) ? heard_running_ns_ : 0;
+  }
   net::Time active_at() const { return active_at_; }
   bool is_told_to_end() const { return told_to_end_at_.has_value(); }
   bool was_told_to_end_by(net::Time time) const {
@@ -62,6 +66,7 @@ class Patience {
   net::Time date_of_ending(const wire::Progress& before, const wire::Progress& progress,
                            net::Time now) const;
   bool last_heard_have_ended() const;
+  bool seems_over(const wire::Progress& progress) const;
   uint64_t past_deadline_end(const Standing& at, uint64_t block_steps, net::Time now) const;
 
   net::Time deadline_;

@@ -77,6 +77,12 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
   update_owners(false);
 }
 
+void Root::resume_hearing(int64_t heard_running_ns) {
+  const net::Time now = io_.now(), age(known_.clock().ns_at(now) - heard_running_ns);
+  if (heard_running_ns > 0 && known_.clock().is_started(now) && age > kSettling)
+    clock_.patience().resume_hearing(now - age, heard_running_ns);
+}
+
 void Root::read_log() {
   format::Manifest first, last;
   if (!log_.last_saved()) return;

@@ -48,6 +48,9 @@ class Root : public std::enable_shared_from_this<Root> {
   bool may_lack_ends() const;
   // As in a heartbeat.
   int64_t launched_ns() const;
+  int64_t heard_running_ns() const { return clock_.patience().last_running_ns(clock_.progress()); }
+  // What its predecessor said of that just before it failed.
+  void resume_hearing(int64_t heard_running_ns);
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;

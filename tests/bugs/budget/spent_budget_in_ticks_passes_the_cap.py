@@ -2,7 +2,7 @@
 """A run in ticks whose budget is spent can end with a trace that is larger than the budget.
 
 Trigger: ticks, and a budget that runs out. Here the run outlasts its plan, and then each tick is a gap with a record
-of its own, since a count passes its limit. Whoever mends counts/large_count_costs_a_tick_its_times needs another gap.
+of its own, since the time that its steps add to a region passes the limit.
 The excess depends on what the last block left, so RUNS runs go side by side, with budgets 7 bytes apart.
 CONTROL=1 has the program's steps.
 """
@@ -22,7 +22,7 @@ def test(lab):
         plan = ["--budget", budget, "--expected-seconds", 1, "--block-steps", 1]
         lab.start(f"aggregator-{run}", run, [lab.laggard, "aggregator", *own, "--index", 0, *plan])
         lab.start(f"agent-{run}", run, [lab.laggard, "agent", *own, "--rings", lab.rings(run)])
-        ranks += launch(lab, [(run, f"r:10 s:50:2 h:{2**47 - 1} s:4:5000")],
+        ranks += launch(lab, [(run, f"r:10 s:50:2 a:{2**47 - 10**8} s:4:5000")],
                         {"LAGGARD_WINDOWS": "steps" if CONTROL else "clock"})
     for rank in ranks:
         rank.wait()
