@@ -531,6 +531,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
+- [lost_ranks_of_two_hosts_are_outside_every_region](lost_ranks_of_two_hosts_are_outside_every_region.md): In a job of two hosts, the lost ranks are said to be outside every region.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.

@@ -8,6 +8,7 @@
 #include "model/packed_regions.h"
 #include "salvage/loose_ring.h"
 #include "salvage/seal_host.h"
+#include "tree/census/whereabouts.h"
 
 namespace laggard::salvage {
 namespace {
@@ -100,6 +101,7 @@ void describe(const HeardProcess& process, const TileBuffer& tile, LooseRing& ri
   for (int region = 0; region < std::min(seen.calls_size(), seen.shortest_call_ns_size()); ++region)
     ring.region_calls.push_back(
         {seen.calls(region), static_cast<int64_t>(seen.shortest_call_ns(region))});
+  ring.facts.open_region = tree::kUnknownPlace;
   ring.facts.opened_unix_ns = process.opened_unix_ns;
   ring.facts.capacity_rows = std::max<size_t>(process.ring_rows, ring.contents.pieces.size());
   const Schedule& schedule = tile.lives().schedule();

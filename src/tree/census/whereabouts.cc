@@ -82,7 +82,8 @@ void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& prog
   for (uint32_t rank = tile.ranks().first; const HeardProcess& process : tile.processes()) {
     own.ranks = {{rank++, 1}};
     locate(process, own);
-    if (process.is_in_touch(now) || process.state != wire::Rows::RUNNING) add_place(places, own);
+    const bool is_seen = process.is_in_touch(now) && process.open_region != kUnknownPlace;
+    if (is_seen || process.state != wire::Rows::RUNNING) add_place(places, own);
   }
   keep_most_telling(std::move(places), progress);
 }

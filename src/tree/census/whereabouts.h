@@ -11,6 +11,9 @@
 
 namespace laggard::tree {
 
+// The open region of a process whose rows were sealed by someone who could not see it.
+inline constexpr uint32_t kUnknownPlace = INT32_MAX;
+
 // Leaves out running processes whose agents have fallen silent.
 void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& progress);
 // `higher` is of later ranks.
