@@ -37,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
+- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
@@ -700,7 +701,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [loaded_recorder_ends_at_mpi_finalize](loaded_recorder_ends_at_mpi_finalize.md): A program that loads the recorder itself lost its regions after `MPI_Finalize`.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
-- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls was saved as waiting.
 - [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
@@ -830,6 +830,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
 - [diff_takes_every_second_step_for_noise](diff_takes_every_second_step_for_noise.md): `diff` takes a change in every second step for noise, up to 18%.
+- [diff_takes_labels_of_time_for_summed_steps](diff_takes_labels_of_time_for_summed_steps.md): `diff` takes steps for summed ones if their labels rise 2% faster.
 - [diff_takes_summed_steps_for_slower_ones](diff_takes_summed_steps_for_slower_ones.md): `diff` calls the same program many times slower if one run summed its steps.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
@@ -873,6 +874,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
+- [host_that_is_slow_in_one_region_is_missed](host_that_is_slow_in_one_region_is_missed.md): A slow host with less work is missed if it is as quick as any in a small region.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
 - [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.
@@ -948,6 +950,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [small_wait_hides_a_rebalancing_from_diff](small_wait_hides_a_rebalancing_from_diff.md): One small wait in a replayed file makes `diff` miss a rebalancing that `report` puts at a third of the run.
 - [sound_host_with_fewer_cells_is_called_slow](sound_host_with_fewer_cells_is_called_slow.md): A sound host with fewer cells is surely called slow if a region takes a fixed time.
+- [speeds_leave_out_the_main_work_if_it_is_rare](speeds_leave_out_the_main_work_if_it_is_rare.md): The exported speeds leave out the main work if it runs in under a tenth of the steps.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
@@ -966,6 +969,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stop_hides_an_overloaded_rank](stop_hides_an_overloaded_rank.md): One stop hid another rank's overload.
 - [stop_hides_who_waits_for_whom](stop_hides_who_waits_for_whom.md): One stop kept the report from learning who waits for whom.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
+- [straggler_is_found_twice_beside_a_supposed_cost](straggler_is_found_twice_beside_a_supposed_cost.md): One straggler gets two findings where half of the hosts have a lower count.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
 - [suspended_job_blames_a_sound_rank](suspended_job_blames_a_sound_rank.md): A suspended job was told that one rank is overloaded.
 - [suspension_is_taken_from_the_imbalance](suspension_is_taken_from_the_imbalance.md): A suspension of all ranks was taken out of the imbalance.
