@@ -9,6 +9,6 @@ they say "nothing is known of ranks 2-3". So it is a regression, and hides which
 **Cause** `describe` in heard_rows.cc seals the rings as running, with an empty place, which the salvage reads as no
 region.
 
-**Fix** Such a copy has an open region that stands for "unknown", and its ranks are left out of the places. No release had this bug.
+**Fix** Such a copy has an open region that stands for "unknown", and its ranks are left out of the places. Nor do they count towards the run's length, to which salvage's own waiting had added 4 s. No release had this bug.
 
 **Test** `launch/lost_ranks_of_two_hosts_are_outside_every_region`.

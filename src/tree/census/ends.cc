@@ -9,6 +9,7 @@
 #include "model/endings.h"
 #include "model/invariant.h"
 #include "model/sequences.h"
+#include "tree/census/whereabouts.h"
 
 namespace laggard::tree {
 namespace {
@@ -102,7 +103,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     const RankRange own{rank++, 1};
     // For the run's length: see note_length().
     if (task.census().is_last() && process.state == wire::Rows::RUNNING &&
-        !process.was_heard_from_segment)
+        !process.was_heard_from_segment && process.open_region != kUnknownPlace)
       ends.set_last_departure_ns(std::max(ends.last_departure_ns(), process.reported_ns));
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
     const bool died = process.state == wire::Rows::DIED;

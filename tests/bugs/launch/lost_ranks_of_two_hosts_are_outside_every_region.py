@@ -16,9 +16,13 @@ def scenario(site):
     sleep = "usleep(1000 * atoi(argv[2]));"
     site.build("stepper", STEPPER.replace(sleep, f"laggard_begin(region); {sleep} laggard_end(region);"))
     lose_second_host(site, 3 if CONTROL else 2)
-    place = re.search("^At the end +(.*)", site.must("$L info t.lag"), re.MULTILINE)
+    info = site.must("$L info t.lag")
+    place = re.search("^At the end +(.*)", info, re.MULTILINE)
     need(place, "the trace names no places")
-    return "2-3 are outside" not in place[1], f"expected ranks 2-3 in `solve`, or unknown; came: {place[1]}"
+    length = float(re.search(r"^Time +([\d.]+) s", info, re.MULTILINE)[1])
+    death = float(re.search(r"^Deaths .* 0:([\d.]+)", info, re.MULTILINE)[1])
+    return ("2-3 are outside" not in place[1] and length < death + 2,
+            f"expected ranks 2-3 in `solve`, or unknown, and an end at {death} s; came: {place[1]}, and {length} s")
 
 
 main(scenario, hosts=3)
