@@ -1083,7 +1083,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
 - [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [weights_fail_on_damage_outside_their_steps](weights_fail_on_damage_outside_their_steps.md): In ticks, the weights of sound steps are refused if a later block is damaged.
 - [weights_in_ticks_are_even_for_ranks_that_never_meet](weights_in_ticks_are_even_for_ranks_that_never_meet.md): In ticks, ranks that never meet all get the same weight, whatever their work.
+- [weights_in_ticks_halve_a_balanced_team_that_ends_early](weights_in_ticks_halve_a_balanced_team_that_ends_early.md): In ticks, ranks that meet in every pass get half the weight if they finish early and the load is even.
 - [weights_in_ticks_misjudge_ended_ranks](weights_in_ticks_misjudge_ended_ranks.md): Weights in ticks misjudge ended ranks.
 - [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
 - [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.
