@@ -210,6 +210,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
 - [run_with_only_segments_is_not_found](run_with_only_segments_is_not_found.md): `runs` and `close` deny a run that has only segments.
 - [running_ranks_sealed_without_a_clock_are_never_read](running_ranks_sealed_without_a_clock_are_never_read.md): Running ranks that were sealed without the clock are never read.
+- [salvage_adds_its_patience_to_the_runs_length](salvage_adds_its_patience_to_the_runs_length.md): Salvage added its own patience to a run's length.
 - [salvage_drops_whole_steps_after_a_lost_host](salvage_drops_whole_steps_after_a_lost_host.md): A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
 - [salvage_forgets_who_died_first](salvage_forgets_who_died_first.md): A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.

@@ -81,6 +81,7 @@ class Tree final : tree::Outbox {
     rings_ = open_rings(rows, root_->footing().value_or(segment::plain_calendars()));
     plan_.clock().hear(kRunClockOriginNs, time_.now());
     for (const segment::SegmentRing& ring : rings_) plan_.clock().hear(ring.last_ns(), time_.now());
+    sealed_ns_ = plan_.clock().ns_at(time_.now());
     wire::HeartbeatReply reply;
     reply.set_ranks(ranks_);
     root_->take_reply(reply);
@@ -138,7 +139,7 @@ class Tree final : tree::Outbox {
     std::map<uint32_t, Tile> tiles;
     for (segment::SegmentRing& ring : rings_)
       tiles[plan_.tiling().tile_of(ring.rank())].rings.push_back(&ring);
-    const int64_t now_ns = plan_.clock().ns_at(time_.now());
+    const int64_t now_ns = reported_ns_ = plan_.clock().ns_at(time_.now());
     on_all_cores(tiles, [&](auto& entry) {
       entry.second.rows = name_ranks(entry.second.rings, plan_, now_ns);
     });
@@ -191,11 +192,19 @@ class Tree final : tree::Outbox {
         if (is_top(message.progress())) root_->take_progress(message.progress());
         nodes_.take_progress(message.progress());
       } else if (message.has_result() && is_top(message.result())) {
+        take_patience_out_of(*message.mutable_result());
         root_->take_result(std::move(*message.mutable_result()));
       } else if (message.has_result()) {
         nodes_.take_result(std::move(*message.mutable_result()));
       }
     }
+  }
+
+  // A rank that ran counts for the run's length until its last report. The time that has passed
+  // here since it was sealed was none of the run's.
+  void take_patience_out_of(wire::Result& result) const {
+    if (result.has_census() && result.census().ends().last_departure_ns() == reported_ns_)
+      result.mutable_census()->mutable_ends()->set_last_departure_ns(sealed_ns_);
   }
 
   void to_aggregator(uint32_t /*index*/, wire::Message message) override {
@@ -233,6 +242,8 @@ class Tree final : tree::Outbox {
   std::shared_ptr<tree::Root> root_;
   std::deque<wire::Message> messages_;
   std::vector<Job> jobs_;
+  int64_t sealed_ns_ = 0;     // The latest moment in any ring, on the run's clock.
+  int64_t reported_ns_ = -1;  // When the leaves were last given rows.
   uint64_t heartbeats_ = 0;
   bool is_told_to_end_ = false;
   std::pair<uint64_t, uint64_t> place_{UINT64_MAX, 0};  // The plan's version, and the records.
