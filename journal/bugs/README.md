@@ -210,6 +210,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
 - [run_with_only_segments_is_not_found](run_with_only_segments_is_not_found.md): `runs` and `close` deny a run that has only segments.
 - [running_ranks_sealed_without_a_clock_are_never_read](running_ranks_sealed_without_a_clock_are_never_read.md): Running ranks that were sealed without the clock are never read.
+- [salvage_adds_its_patience_to_the_runs_length](salvage_adds_its_patience_to_the_runs_length.md): Salvage added its own patience to a run's length.
 - [salvage_drops_whole_steps_after_a_lost_host](salvage_drops_whole_steps_after_a_lost_host.md): A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
 - [salvage_forgets_who_died_first](salvage_forgets_who_died_first.md): A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
@@ -532,6 +533,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
+- [lost_ranks_of_two_hosts_are_outside_every_region](lost_ranks_of_two_hosts_are_outside_every_region.md): In a job of two hosts, the lost ranks are said to be outside every region.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.
@@ -1084,7 +1086,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
 - [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [weights_fail_on_damage_outside_their_steps](weights_fail_on_damage_outside_their_steps.md): In ticks, the weights of sound steps are refused if a later block is damaged.
 - [weights_in_ticks_are_even_for_ranks_that_never_meet](weights_in_ticks_are_even_for_ranks_that_never_meet.md): In ticks, ranks that never meet all get the same weight, whatever their work.
+- [weights_in_ticks_halve_a_balanced_team_that_ends_early](weights_in_ticks_halve_a_balanced_team_that_ends_early.md): In ticks, ranks that meet in every pass get half the weight if they finish early and the load is even.
 - [weights_in_ticks_misjudge_ended_ranks](weights_in_ticks_misjudge_ended_ranks.md): Weights in ticks misjudge ended ranks.
 - [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
 - [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.
