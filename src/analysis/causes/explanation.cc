@@ -54,7 +54,8 @@ void find_causes(Replay& replay, Explanation& found) {
   found.leftover = price(replay, causes).at_most(waited_ns);
 
   // Even work is no surer to save anything than dealing out that of a large set is.
-  if (std::ranges::any_of(causes, [&](const Cause& of) { return has_a_counterpart(of, causes); }))
+  if (std::ranges::any_of(causes,
+                          [&all = causes](const Cause& of) { return has_a_counterpart(of, all); }))
     found.account.harmless_ns = account.imbalance_ns;
 
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));

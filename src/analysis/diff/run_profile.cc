@@ -28,8 +28,9 @@ int64_t label_stride_of(const query::Trace& trace, Range<size_t> blocks) {
   for (const size_t block : indexes(blocks.first, blocks.end())) {
     const std::span times(trace.block(block).times);
     if (times.size() < 2) continue;
-    strides.push_back((1.0 * times.back().label - times[times.size() / 2 - 1].label) /
-                      (times.back().step - times[times.size() / 2 - 1].step));
+    const size_t middle = times.size() / 2 - 1;
+    strides.push_back((1.0 * times.back().label - times[middle].label) /
+                      (times.back().step - times[middle].step));
   }
   return std::llround(std::clamp<double>(median(strides), 0, INT32_MAX));
 }
