@@ -210,6 +210,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
 - [run_with_only_segments_is_not_found](run_with_only_segments_is_not_found.md): `runs` and `close` deny a run that has only segments.
 - [running_ranks_sealed_without_a_clock_are_never_read](running_ranks_sealed_without_a_clock_are_never_read.md): Running ranks that were sealed without the clock are never read.
+- [salvage_adds_its_patience_to_the_runs_length](salvage_adds_its_patience_to_the_runs_length.md): Salvage added its own patience to a run's length.
 - [salvage_drops_whole_steps_after_a_lost_host](salvage_drops_whole_steps_after_a_lost_host.md): A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
 - [salvage_forgets_who_died_first](salvage_forgets_who_died_first.md): A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
@@ -532,6 +533,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
+- [lost_ranks_of_two_hosts_are_outside_every_region](lost_ranks_of_two_hosts_are_outside_every_region.md): In a job of two hosts, the lost ranks are said to be outside every region.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.
@@ -829,7 +831,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
 - [diff_takes_every_second_step_for_noise](diff_takes_every_second_step_for_noise.md): `diff` takes a change in every second step for noise, up to 18%.
+- [diff_takes_labels_of_time_for_summed_steps](diff_takes_labels_of_time_for_summed_steps.md): `diff` takes steps for summed ones if their labels rise 2% faster.
 - [diff_takes_summed_steps_for_slower_ones](diff_takes_summed_steps_for_slower_ones.md): `diff` calls the same program many times slower if one run summed its steps.
+- [diff_takes_sums_of_ten_for_slower_sums_of_four](diff_takes_sums_of_ten_for_slower_sums_of_four.md): `diff` calls the same program slower if one run summed four steps and the other ten.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
@@ -872,6 +876,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
+- [host_that_is_slow_in_one_region_is_missed](host_that_is_slow_in_one_region_is_missed.md): A slow host with less work is missed if it is as quick as any in a small region.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
 - [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.
@@ -930,6 +935,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
 - [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
+- [shared_final_output_halves_rank_0s_speed](shared_final_output_halves_rank_0s_speed.md): One final output still halves rank 0's exported speed if the others take a small part in it.
 - [short_tick_inflates_an_averaged_share](short_tick_inflates_an_averaged_share.md): In averaged ticks, a share of the time could be far too high.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_cores_after_a_slow_host_go_unnamed](slow_cores_after_a_slow_host_go_unnamed.md): Two slow cores after a slow host got no finding.
@@ -947,6 +953,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [small_wait_hides_a_rebalancing_from_diff](small_wait_hides_a_rebalancing_from_diff.md): One small wait in a replayed file makes `diff` miss a rebalancing that `report` puts at a third of the run.
 - [sound_host_with_fewer_cells_is_called_slow](sound_host_with_fewer_cells_is_called_slow.md): A sound host with fewer cells is surely called slow if a region takes a fixed time.
+- [speeds_leave_out_the_main_work_if_it_is_rare](speeds_leave_out_the_main_work_if_it_is_rare.md): The exported speeds leave out the main work if it runs in under a tenth of the steps.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
@@ -965,6 +972,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stop_hides_an_overloaded_rank](stop_hides_an_overloaded_rank.md): One stop hid another rank's overload.
 - [stop_hides_who_waits_for_whom](stop_hides_who_waits_for_whom.md): One stop kept the report from learning who waits for whom.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
+- [straggler_is_found_twice_beside_a_supposed_cost](straggler_is_found_twice_beside_a_supposed_cost.md): One straggler gets two findings where half of the hosts have a lower count.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
 - [suspended_job_blames_a_sound_rank](suspended_job_blames_a_sound_rank.md): A suspended job was told that one rank is overloaded.
 - [suspension_is_taken_from_the_imbalance](suspension_is_taken_from_the_imbalance.md): A suspension of all ranks was taken out of the imbalance.
@@ -1078,7 +1086,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
 - [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [weights_fail_on_damage_outside_their_steps](weights_fail_on_damage_outside_their_steps.md): In ticks, the weights of sound steps are refused if a later block is damaged.
 - [weights_in_ticks_are_even_for_ranks_that_never_meet](weights_in_ticks_are_even_for_ranks_that_never_meet.md): In ticks, ranks that never meet all get the same weight, whatever their work.
+- [weights_in_ticks_halve_a_balanced_team_that_ends_early](weights_in_ticks_halve_a_balanced_team_that_ends_early.md): In ticks, ranks that meet in every pass get half the weight if they finish early and the load is even.
 - [weights_in_ticks_misjudge_ended_ranks](weights_in_ticks_misjudge_ended_ranks.md): Weights in ticks misjudge ended ranks.
 - [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
 - [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.
