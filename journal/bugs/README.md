@@ -70,6 +70,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
+- [suspended_ranks_of_mpich_lose_their_last_steps](suspended_ranks_of_mpich_lose_their_last_steps.md): A suspended job of MPICH loses its last second of steps.
 - [tracer_makes_a_removed_folder_again](tracer_makes_a_removed_folder_again.md): The tracer makes a folder again that the job has removed.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
