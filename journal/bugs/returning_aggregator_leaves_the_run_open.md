@@ -13,6 +13,7 @@ freed the ended ranks' segments. Nobody was then in touch to show that the job w
 An independent test of that fix, by a model, found that the run still never ended if the root failed during the wait. A new root supposed that running ranks had been heard until just before,
 so older ends said nothing to it. Heartbeats now say when a running rank was last heard, once the job seems over.
 
-A successor that has heard no heartbeat for 8 s still supposes so. We tried to show that by restarting a run's only aggregator, but that run ended.
+At first a successor believed that only for 8 s, and a second one not at all, so the same test found runs that still stayed open. An aggregator now keeps the last word until a root hears a running rank.
+One that has restarted since, and heard no root, still lacks it. We tried to show that by restarting a run's only aggregator, but that run ended.
 
-**Test** `ends/returning_aggregator_leaves_the_run_open`, `ends/new_root_never_gives_up_on_a_lost_host` and `salvage/deadline_after_the_last_rank_frees_rows`.
+**Test** `ends/returning_aggregator_leaves_the_run_open`, `ends/new_root_never_gives_up_on_a_lost_host`, `ends/late_new_root_never_gives_up_on_a_lost_host` and `salvage/deadline_after_the_last_rank_frees_rows`.

@@ -315,7 +315,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
   launched_ns_ = heartbeat.launched_ns();
-  heard_running_ns_ = heartbeat.heard_running_ns();
+  if (heartbeat.heard_running_ns() != 0) heard_running_ns_ = heartbeat.heard_running_ns();
   if (heartbeat.has_ledger()) roll_.hear(heartbeat.ledger());
   if (heartbeat.wants_ledger() && roll_.step() > 0) {
     wire::Message answer;
@@ -528,7 +528,7 @@ void Aggregator::follow_election() {
         std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_, cluster_,
                                settings_, index_, plan_, follows_rival, has_restarted);
     root_->recall(roll_.ledger());
-    if (io_.now() - heartbeat_due_at_ < kReconnection) root_->resume_hearing(heard_running_ns_);
+    root_->resume_hearing(heard_running_ns_);
     election_.won(io_.now());
   }
 }

@@ -96,7 +96,7 @@ class Aggregator : public net::Node, private Outbox {
   std::shared_ptr<Root> root_;
   RollMemory roll_;
   int64_t launched_ns_ = INT64_MAX;
-  int64_t heard_running_ns_ = 0;  // As in the last heartbeat.
+  int64_t heard_running_ns_ = 0;  // As in the last heartbeat that told.
   std::deque<wire::Message> to_self_;
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;

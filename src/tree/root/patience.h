@@ -9,6 +9,8 @@
 
 namespace laggard::tree {
 
+inline constexpr int64_t kHearsRunning = -1;
+
 class Patience {
  public:
   Patience(const RunSettings& settings, net::Time now)
@@ -45,8 +47,9 @@ class Patience {
   // When rows last came, or could not.
   net::Time moved_at() const { return moved_at_; }
   net::Time restarted_at() const { return restarted_at_; }
-  // As in the heartbeat, or zero.
+  // As in the heartbeat.
   int64_t last_running_ns(const wire::Progress& progress) const {
+    if (progress.active() > 0) return kHearsRunning;
     return seems_over(progress) ? heard_running_ns_ : 0;
   }
   net::Time active_at() const { return active_at_; }

@@ -49,7 +49,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // As in a heartbeat.
   int64_t launched_ns() const;
   int64_t heard_running_ns() const { return clock_.patience().last_running_ns(clock_.progress()); }
-  // What its predecessor said of that just before it failed.
+  // What an earlier root last said of that.
   void resume_hearing(int64_t heard_running_ns);
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
