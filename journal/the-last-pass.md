@@ -102,3 +102,28 @@ The last pass still only takes clauses away, and the clamps of `settle_sums` rem
 
 A later review gave both rules the planted ranks or period as the finding, in the solvers, climate models and coupled models of up to 500 ranks from seed 741,000,001 to 741,000,899. The rule on links refused none of 120 links
 that serve under half of a group, but 5 of 16 that serve more. The rule on periods refused none of 14 daemons that are alone in their regions, but 7 of 32 with other load there. So both do call true sentences false.
+
+## A third round
+
+We read the false runs from seeds 781,000,001, 791,000,001 and 801,000,001, and mended the kinds that came more than once.
+
+| Kind | Now | Runs mended |
+|---|---|---|
+| Daylight as stalls, in a region that skips steps | A rise is load if many ranks bear as much in the runs on both sides, and it shows next door or they swing far higher | 2 of 5. The rest are over budget |
+| Two stages that are each heavy in a region, and no pipeline was found | Dealing out has no foot, nor has the cost of imbalance | 3 |
+| A rebalance that is the load's own fall | Its step must be longer than the next, beyond the waiting for those that were behind | 3 of 4 |
+| A foot under a fifth of its top | "At most" | 2 |
+| A sound link in a pipeline | None on nearly half of the ranks in widened windows, nor in ticks without a whole host | 2 of 3 |
+| With counts, a host that only waits as long as a slow link | It is not blamed if it was counted with a link that has its finding | 2 |
+
+| Tried | Result |
+|---|---|
+| Refusing a ladder that the joining wait levels | No run that we tried changed |
+| No link on whole pipelines that span four hosts | It did not mend 771,000,309 |
+| The rule for daylight also in windows without lists | No run changed |
+
+**Result.** It did not carry over. Halfway through, 10 of 995 unseen runs were false. Near the end 20 of the next 1,000 were, and with the final code 24 of the 1,000 from seed 811,000,001. All of those 44 were false before this round too.
+We did not score the old code on the other runs of these sets, so the gain on unseen runs is not known, and is at most small. The 24 break 25 different rules.
+85.2% of the large causes are named, and 95.4% of the ranges hold, at a median width of 1.22. The aim of 10 is not met.
+
+Seed 781,000,585 draws 97,920 ranks in three groups, and its report took over a minute on two busy cores, nearly all in the search for partners. That was not changed.

@@ -59,6 +59,7 @@ MENDED = {
     "a link on no whole host of a pipeline, in ticks": (791000247, "slow communication"),
     "the edge of daylight in a region that seldom runs": (781000125, "stall: daylight"),
     "a short day in such a region": (781000623, "stall: daylight"),
+    "load that falls by itself is no rebalance": (801000074, "is rebalanced"),
     "a foot that is far under its top": (791000412, "saving: Slow or overloaded host"),
     "load that moves slowly, in widened windows": (791001070, "no pattern"),
 }
@@ -105,7 +106,7 @@ def test_what_is_still_false(seed, kind):
     assert not is_false(seed, kind)
 
 
-# Those of the 1,000 runs that docs/performance.md scores, each with a rule that it breaks.
+# Those of three sets of 1,000 runs, of which docs/performance.md scores the last, each with a rule that it breaks.
 LEFT = {
     781000232: "saving: Uneven work",
     781000366: "saving: Overloaded",
@@ -121,6 +122,48 @@ LEFT = {
     781000774: "saving: Stalls",
     781000787: "saving: Overloaded",
     781000829: "saving: dealt out",
+    801000123: "saving: Slow communication",
+    801000126: "saving: weights on a spot",
+    801000153: "saving: Moving load",
+    801000358: "wall time",
+    801000381: "saving: Overloaded",
+    801000473: "saving: Stalls",
+    801000488: "stall: does not fall back",
+    801000553: "stall: daylight",
+    801000617: "uneven batches",
+    801000630: "wall time",
+    801000821: "saving: rebalancing",
+    801000840: "cost of imbalance",
+    801000900: "wall time",
+    801000923: "time in no region",
+    801000938: "saving that needs another fix",
+    801000940: "saving: Overloaded",
+    801000959: "cost of imbalance",
+    801000981: "saving: rebalancing",
+    811000056: "when",
+    811000129: "saving: Uneven work",
+    811000239: "cost of imbalance",
+    811000243: "saving: Moving load",
+    811000277: "saving: Uneven batches",
+    811000345: "slow group",
+    811000348: "diff: change",
+    811000374: "size of stalls",
+    811000460: "cost of imbalance",
+    811000466: "diff: verdict",
+    811000469: "cost of imbalance",
+    811000557: "pipelines",
+    811000600: "barriers denied",
+    811000642: "saving: Stalls",
+    811000671: "saving: fixed weights",
+    811000703: "saving: Moving load",
+    811000736: "waiting for others",
+    811000800: "saving: Stalls",
+    811000802: "period",
+    811000803: "saving: Moving load",
+    811000861: "saving: dealt out",
+    811000862: "stay",
+    811000885: "saving: Slow communication",
+    811000959: "in turn",
 }
 
 

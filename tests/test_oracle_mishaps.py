@@ -49,3 +49,31 @@ def test_what_was_once_false_is_true(seed, kind):
 @pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_what_is_still_false(seed, kind):
     assert not is_false(seed, kind)
+
+
+# Those of the 420 runs that docs/performance.md scores, each with a rule that it breaks.
+LEFT = {
+    7200000015: "saving: weights on a spot",
+    7200000051: "slow communication",
+    7200000077: "saving: Slow communication",
+    7200000087: "saving: fixed weights",
+    7200000094: "saving: fixed weights",
+    7200000170: "slow communication",
+    7200000176: "sentence without a rule",
+    7200000246: "saving: Moving load",
+    7200000247: "size of stalls",
+    7200000248: "saving: Overloaded",
+    7200000261: "waiting for others",
+    7200000296: "size of stalls",
+    7200000326: "period",
+    7200000327: "timeline",
+    7200000330: "cost of imbalance",
+    7200000352: "saving: fixed weights",
+    7200000416: "steadily slower",
+}
+
+
+@pytest.mark.xfail(reason="journal/bugs/false_words_on_runs_with_mishaps.md")
+@pytest.mark.parametrize("seed, kind", LEFT.items())
+def test_the_scored_runs_are_true(seed, kind):
+    assert not is_false(seed, kind)

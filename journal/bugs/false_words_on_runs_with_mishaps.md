@@ -17,6 +17,9 @@ Other seeds show a sound link that is called slow among irregular neighbours, an
 The oracle was wrong at first too, and 74 of 210 runs were flagged where 31 were later. It had dealt no work out to empty ranks, counted the dead in means that are of the living, and let a stop
 spoil its tests of "throughout" and of moving load. The seeds under 7,000,000,000 draw the same runs as before, and 30 of them got the same traces and marks.
 
-**Fix** The first three kinds and the stalls were mended, from other seeds, but for one run that still "got better". That leaves 21 of the 420, and is open.
+**Fix** The first three kinds and the stalls were mended, from other seeds, but for one run that still "got better". That left 21 of the 420.
+
+Twelve of those were mended next: [six with a stop](stop_hides_who_waits_for_whom.md), four shares of waiting, which now count the dead, the better balance, and a host that waited for two slow ones in turn.
+Of 420 fresh runs from seed 7,200,000,000, 17 are false, and that is open. Three of them were true before. Each has a stop, and now has a false saving of a kind that runs without a stop have too.
 
 **Test** `tests/test_oracle_mishaps.py`, whose open cases are expected to fail. `tests/test_oracle_last_pass.py` has the mended ones.
