@@ -106,7 +106,7 @@ def test_what_is_still_false(seed, kind):
     assert not is_false(seed, kind)
 
 
-# Those of three sets of 1,000 runs, of which docs/performance.md scores the last, each with a rule that it breaks.
+# Those of four sets of 1,000 runs, of which docs/performance.md scores the last, each with a rule that it breaks.
 LEFT = {
     781000232: "saving: Uneven work",
     781000366: "saving: Overloaded",
@@ -122,6 +122,13 @@ LEFT = {
     781000774: "saving: Stalls",
     781000787: "saving: Overloaded",
     781000829: "saving: dealt out",
+    791000103: "stall: daylight",
+    791000209: "size of stalls",
+    791000235: "saving: Slow group",
+    791000507: "saving: Stalls",
+    791000640: "load moves",
+    791000870: "cost of imbalance",
+    791000899: "saving: fixed weights",
     801000123: "saving: Slow communication",
     801000126: "saving: weights on a spot",
     801000153: "saving: Moving load",
