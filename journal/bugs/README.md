@@ -40,6 +40,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [old_segment_displaces_a_lost_hosts_standby](old_segment_displaces_a_lost_hosts_standby.md): An old segment's block ends the standby that has a lost host's time.
+- [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returns just after a host is lost takes its tile, and the only copy goes.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [mixed_launch_stays_on_long_lived_stores](mixed_launch_stays_on_long_lived_stores.md): A mixed launch stays on long-lived stores as a sound run.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
