@@ -32,3 +32,11 @@ Releases 1.4.0 and 1.4.1 ran [the same 2,048 steps of 32,768 ranks](../docs/perf
 | `report` on 8 cores | 4.2 to 4.3 s | 6.7 to 6.9 s |
 
 We keep the slower report, since it says something false in half as many runs. The cost of a recording call and the job's slowdown were not measured again.
+
+At the end of the round they ran in turn again, three times each on 32 cores, with the verified twelve hours too.
+
+| | 1.4.0 | 1.4.1 |
+|---|---|---|
+| Twelve hours, simulated, saved and verified | 136 to 153 s | 136 to 146 s |
+| That trace, with no gap | 333.1 MB | 333.1 MB |
+| `report` of 2,048 steps on 8 cores | 4.0 to 4.1 s | 6.0 to 6.1 s |
