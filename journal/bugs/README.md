@@ -26,7 +26,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finalize_callbacks_behind_a_tool_are_dropped](finalize_callbacks_behind_a_tool_are_dropped.md): Behind another profiling tool, work in `MPI_Finalize`'s callbacks is missing.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
-- [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): Each pause of the root began the wait for a hang anew.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
@@ -40,11 +39,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [old_segment_displaces_a_lost_hosts_standby](old_segment_displaces_a_lost_hosts_standby.md): An old segment's block ends the standby that has a lost host's time.
-- [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returns just after a host is lost takes its tile, and the only copy goes.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [mixed_launch_stays_on_long_lived_stores](mixed_launch_stays_on_long_lived_stores.md): A mixed launch stays on long-lived stores as a sound run.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
+- [old_segment_displaces_a_lost_hosts_standby](old_segment_displaces_a_lost_hosts_standby.md): An old segment's block ends the standby that has a lost host's time.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
@@ -52,20 +50,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_agent_turns_waits_into_work](paused_agent_turns_waits_into_work.md): A paused agent turns waits for a thread into work.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
-- [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [returning_aggregator_leaves_the_run_open](returning_aggregator_leaves_the_run_open.md): A deadline that passed after the last rank freed rows, or left the run open.
+- [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returns just after a host is lost takes its tile, and the only copy goes.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [scripts_sanitizer_options_abort_program](scripts_sanitizer_options_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
-- [sealed_time_after_the_last_step_is_never_read](sealed_time_after_the_last_step_is_never_read.md): A given-back host's time after its last step was lost if the aggregators restarted.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [short_outage_makes_ticks_of_minutes](short_outage_makes_ticks_of_minutes.md): With small rings, a short outage makes a tick of minutes.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
-- [slow_steps_put_off_the_standby](slow_steps_put_off_the_standby.md): A lost host took the time of ten slow steps after the last.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [sound_store_yields_to_its_own_fork](sound_store_yields_to_its_own_fork.md): A sound store sets its log aside after two others were taken for lost.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
@@ -80,7 +75,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
-- [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 
 ## Saved data: stores, `close` and salvage
 
@@ -219,6 +213,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
 - [sealed_rank_without_ticks_ends_elsewhere](sealed_rank_without_ticks_ends_elsewhere.md): Sealed rank without ticks ends elsewhere.
 - [sealed_rows_of_a_run_without_a_record_are_refused](sealed_rows_of_a_run_without_a_record_are_refused.md): A run whose rows are all sealed on the stores gets no trace, if its aggregator died before the first record.
+- [sealed_time_after_the_last_step_is_never_read](sealed_time_after_the_last_step_is_never_read.md): Sealed time after the last step is never read.
 - [second_close_hides_unread_segments](second_close_hides_unread_segments.md): `close --out` of a closed run says nothing of segments that it cannot read.
 - [second_jobs_segments_displace_the_runs_own](second_jobs_segments_displace_the_runs_own.md): `close` ends a run without the rows that its hosts sealed, if a second job was ever started under its name.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
@@ -322,6 +317,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [giving_up_on_one_host_drops_the_others_rows](giving_up_on_one_host_drops_the_others_rows.md): Giving up a lost host's last steps drops later steps of the others.
 - [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
+- [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): A hang is not saved while the root keeps losing its core.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
 - [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
 - [heir_loses_the_election_and_the_block](heir_loses_the_election_and_the_block.md): Heir loses the election and the block.
@@ -390,6 +386,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
 - [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
+- [returning_aggregator_leaves_the_run_open](returning_aggregator_leaves_the_run_open.md): A deadline that passes after the last rank frees rows, or leaves the run open.
 - [root_falls_back_for_ever](root_falls_back_for_ever.md): A root changed between two lengths of ticks for ever, and the run never ended.
 - [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
 - [run_never_ends_after_its_standby_is_saved](run_never_ends_after_its_standby_is_saved.md): Run never ends after its standby is saved.
@@ -412,6 +409,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_rank_is_given_up_for_a_finished_one](slow_rank_is_given_up_for_a_finished_one.md): Slow rank is given up for a finished one.
 - [slow_root_link_saves_nothing](slow_root_link_saves_nothing.md): A root on a link of 20 Mbit/s never saved a large block.
 - [slow_save_at_the_end_drops_steps](slow_save_at_the_end_drops_steps.md): A stall of the stores at a job's end made a final gap.
+- [slow_steps_put_off_the_standby](slow_steps_put_off_the_standby.md): Slow steps put off the standby.
 - [slow_uplink_moves_tiles_to_and_fro](slow_uplink_moves_tiles_to_and_fro.md): A slow link from an agent was taken for a broken one.
 - [spare_host_given_back_before_the_first_block](spare_host_given_back_before_the_first_block.md): Ranks that ended before any step was saved were waited for again.
 - [spent_budget_in_ticks_passes_the_cap](spent_budget_in_ticks_passes_the_cap.md): A run in ticks whose budget was spent could pass it by some bytes.
@@ -440,6 +438,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
 - [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
+- [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps wait for a standby, and go with their leaf.
 - [wide_block_erases_the_straggler](wide_block_erases_the_straggler.md): A block of one window erased the straggler.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
@@ -1064,6 +1063,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
 - [ranks_of_different_hosts_are_added_up](ranks_of_different_hosts_are_added_up.md): Rows of one rank number on different hosts are added up as calls of one process.
 - [region_named_total_energy_is_dropped](region_named_total_energy_is_dropped.md): Region named total_energy is dropped.
+- [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
 - [replayed_export_loses_finishes_in_a_window](replayed_export_loses_finishes_in_a_window.md): Replayed export loses finishes in a window.
