@@ -65,6 +65,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sound_store_yields_to_its_own_fork](sound_store_yields_to_its_own_fork.md): A sound store sets its log aside after two others were taken for lost.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
+- [step_that_ends_while_its_agent_stops_is_not_sealed](step_that_ends_while_its_agent_stops_is_not_sealed.md): A long step that ends while its agent stops is not sealed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
 - [suspended_ranks_of_mpich_lose_their_last_steps](suspended_ranks_of_mpich_lose_their_last_steps.md): A suspended job of MPICH loses its last second of steps.
