@@ -53,6 +53,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returns just after a host is lost takes its tile, and the only copy goes.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
+- [root_that_returns_with_two_stores_never_ends](root_that_returns_with_two_stores_never_ends.md): A root that returns with two stores may never end a run that lost a host.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
