@@ -1,5 +1,6 @@
 """Does to a program what the report's findings say, and runs it again to see what each fix saves."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
@@ -83,7 +84,7 @@ class Fixes:
         return np.asarray(given)
 
     def fix(self, finding: Record) -> None:
-        if not finding["lost_ns"] and "would save" not in finding["text"]:
+        if not finding["lost_ns"] and not re.search("would (probably )?save", finding["text"]):
             return  # It only explains, so it takes no time from a finding that is priced.
         program, truth = self.program, self.truth
         if finding["kind"] == "standstill" and truth.ending:

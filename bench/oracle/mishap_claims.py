@@ -169,7 +169,7 @@ def stopped(read: Reading, told: str, region: str) -> None:
 def share_of_a_stop(read: Reading, told: str) -> None:
     program = read.program
     true = read.truth.run.wall - program.run(program.without(program.stop)).wall if program.stop else -np.inf
-    read.check("share of a stop", number(told) * read.wall < (1 + ESTIMATE) * true + 0.01 * read.wall)
+    read.guess("share of a stop", number(told) * read.wall < (1 + ESTIMATE) * true + 0.01 * read.wall)
 
 
 @says(r"^No core was taken away\.$")

@@ -1,4 +1,7 @@
-"""Reads a report sentence by sentence, and hands each to the rules that test it. One that none reads is false."""
+"""Reads a report sentence by sentence, and hands each to the rules that test it. One that none reads is false.
+
+A statement is a fact unless both its rule and its words call it an estimate. Either may be false, but a fact must not.
+"""
 
 from collections.abc import Callable
 from functools import cached_property
@@ -14,6 +17,7 @@ ROUNDING = 0.012  # Of a figure with three digits, and of a share in whole perce
 ESTIMATE = 0.2  # How far an estimate may be off.
 ONE_FIGURE = 0.1  # A saving that is one figure counts as a range of this much either way.
 NEGLIGIBLE = 0.005  # Of the run. A saving that is off by less is right.
+HEDGE = pattern(r"(?:and )?\bprobably |\bProbably ")
 
 
 class Reading:
@@ -38,6 +42,10 @@ class Reading:
     def check(self, kind: str, holds: Any, detail: str = "") -> None:
         self.marks.check(kind, holds, f"{detail} in: {self.sentence}")
 
+    def guess(self, kind: str, holds: Any, detail: str = "") -> None:
+        """Tests a saving or a diagnosis. That counts as a fact too, unless the sentence says that it is not sure."""
+        self.marks.check(kind, holds, f"{detail} in: {self.sentence}", is_estimate=is_hedged(self.sentence))
+
     def near(self, kind: str, told: str | float, true: float, share: float = ROUNDING, slack: float = 0) -> None:
         if isinstance(told, str):
             slack += 0.0051 if told.endswith("%") else 0
@@ -60,7 +68,7 @@ class Reading:
             self.marks.aim("range holds the truth", foot - negligible <= true <= top + negligible, detail)
         slack = 0.03 * self.wall
         likely = min(least / 2, least - slack) <= true <= max(2 * most, most + slack)
-        self.marks.check(f"saving: {kind}", likely, detail)
+        self.marks.check(f"saving: {kind}", likely, detail, is_estimate=is_hedged(self.sentence))
 
     def line(self, region: str | None) -> Array:
         return np.asarray(self.values[:, :, self.truth.column(region)] if region else self.work)
@@ -125,6 +133,11 @@ class Reading:
         return number(length) / (1 if "step" in length else self.truth.tracing.tick)
 
 
+def is_hedged(sentence: str) -> bool:
+    """A bound on a saving or a cost is a fact, whatever else the sentence says."""
+    return bool(HEDGE.search(sentence) or " may " in sentence) and not pattern("(?:save|cost) at most").search(sentence)
+
+
 FIGURE = pattern("{D}|{P}|{N} times")
 Rule = Callable[..., None]
 RULES: list[tuple[Any, Rule, bool]] = []
@@ -141,9 +154,11 @@ def says(text: str, clause: bool = False) -> Callable[[Rule], Rule]:
 def read_aloud(read: Reading, text: str) -> None:
     """A time or a share that no rule reads is false too, so no figure can be added to a known sentence unseen."""
     for read.sentence in sentences(text):
-        understood, unread = False, read.sentence
+        plain = HEDGE.sub("", read.sentence)
+        plain = plain[0].upper() + plain[1:]
+        understood, unread = False, plain
         for form, rule, clause in RULES:
-            if found := form.search(read.sentence):
+            if found := form.search(plain):
                 rule(read, *found.groups())
                 understood |= not clause
                 unread = unread[:found.start()] + " " * len(found[0]) + unread[found.end():]

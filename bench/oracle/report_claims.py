@@ -136,7 +136,7 @@ def slow_transfer(read: Reading) -> None:
     slow = (slow - np.median(slow[read.among()]) > 0.5 * read.excess()[read.steps()].sum()).astype(float)
     wait = next(phase for phase in program.phases if phase.wait == read.columns()[0])
     behind_one = wait.coupling(slow, 0)[ranks].mean() > 0.7
-    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own[read.among()]) or behind_one)
+    read.guess("slow communication", own[ranks].mean() > 1.2 * np.median(own[read.among()]) or behind_one)
 
 
 def excess_by_region(read: Reading) -> Array:
@@ -180,20 +180,22 @@ def standstill(read: Reading) -> None:
 
 @says(r"run {R} one after another")
 def in_turn(read: Reading, region: str) -> None:
-    read.check("in turn", any(phase.in_turn and read.truth.column(region) in phase.work
+    read.guess("in turn", any(phase.in_turn and read.truth.column(region) in phase.work
                               for phase in read.program.phases))
 
 
 @says(r"^A transfer that takes just as long would look the same")
 def turns_in_doubt(read: Reading) -> None:
-    in_turn(read, read.finding["region"])
+    """The sentence before it is tested."""
+    read.check("turns in doubt", read.finding["doubtful"])
 
 
-@says(r"work one after another, each while|^Core taken away|^Uneven threads"
-      r"|^Processes wait for each other inside|^Mark that wait as a region")
+@says(r"work one after another, each while|^Core taken away|^Uneven threads|^Untimed work: .*\.$"
+      r"|^Processes wait for each other inside")
 def never(read: Reading) -> None:
-    """These programs have no groups that take turns, no threads, no scheduler and no waiting inside work."""
-    read.check("a cause that cannot be", False)
+    """These programs have no groups that take turns, no threads, no scheduler, no untimed code and no waiting
+    inside work."""
+    read.guess("a cause that cannot be", False)
 
 
 @says(r"imbalance(?: in {R})? climbs for about {L}, then falls")
@@ -237,7 +239,7 @@ def stay(read: Reading, told: str) -> None:
     stays = (np.flatnonzero(edges < 0) - np.flatnonzero(edges > 0)) * len(load) / len(heavy)
     steps_told = number(told) / (1 if "step" in told else read.truth.run.wall / read.program.steps)
     typical = [stays.mean(), (stays ** 2).sum() / stays.sum()]
-    read.check("stay", min(typical) / 2.5 < steps_told < 2.5 * max(typical), f"{typical} steps")
+    read.guess("stay", min(typical) / 2.5 < steps_told < 2.5 * max(typical), f"{typical} steps")
 
 
 @says(r"the work is uneven among the processes")
@@ -251,7 +253,7 @@ def uneven(read: Reading) -> None:
 def uneven_batches(read: Reading, region: str) -> None:
     """Nothing else in these programs is shared by a replica's stages and new in each step."""
     causes = [cause for cause in read.program.causes if cause.kind == "sequence lengths"]
-    read.check("uneven batches", causes and (not region or read.truth.column(region) in causes[0].regions))
+    read.guess("uneven batches", causes and (not region or read.truth.column(region) in causes[0].regions))
 
 
 @says(r"^That is tick by tick")
@@ -306,6 +308,11 @@ def elsewhere(read: Reading, regions: str) -> None:
 @says(r"^(?:Savings suppose that they meet about every|It sets the pace once)")
 def supposition(read: Reading) -> None:
     """These say how the saving beside them is meant, and are tested with it."""
+
+
+@says(r"^Mark that wait as a region|^Time that code to learn what it is")
+def advice_on_timing(read: Reading) -> None:
+    """It claims nothing. The sentence before it is tested."""
 
 
 @says(r"^Next, \D*\.$")

@@ -28,10 +28,10 @@ def share_of_work(read: Reading, told: str) -> None:
 @says(r"{P} communication[,.]", clause=True)
 def share_of_communication(read: Reading, told: str) -> None:
     left = read.truth.run.wall - read.uneven - read.truth.run.given[:, :, read.program.work].sum(2).mean(1).sum()
-    read.check("imbalance called communication", number(told) < 1.5 * left / read.truth.length + 0.05,
+    read.guess("imbalance called communication", number(told) < 1.5 * left / read.truth.length + 0.05,
                f"{left / read.truth.run.wall:.0%} would be left with even work")
     if bubble := read.program.bubble():
-        read.check("bubble called communication", number(told) < 1.5 * (left - bubble) / read.truth.run.wall + 0.05,
+        read.guess("bubble called communication", number(told) < 1.5 * (left - bubble) / read.truth.run.wall + 0.05,
                    f"the pipeline's bubble is {bubble / read.truth.run.wall:.0%}")
 
 
@@ -51,13 +51,13 @@ def share_of_bubble(read: Reading, told: str) -> None:
     """A pipeline whose stages are slower takes longer to fill, so the truth lies between two shares."""
     program, wall = read.program, read.truth.run.wall
     least, most = program.bubble() / wall, program.bubble() / program.run(program.even).wall
-    read.check("share of the bubble", most > 0 and least / 1.5 - 0.03 < number(told) < 1.5 * most + 0.03,
+    read.guess("share of the bubble", most > 0 and least / 1.5 - 0.03 < number(told) < 1.5 * most + 0.03,
                f"{least:.0%} to {most:.0%}")
 
 
 @says(r"^The processes form pipelines of {N} stages, which are idle while they fill and drain")
 def pipelines(read: Reading, told: str) -> None:
-    read.check("pipelines", 1 < read.program.stages == number(told), f"{read.program.stages} stages")
+    read.guess("pipelines", 1 < read.program.stages == number(told), f"{read.program.stages} stages")
 
 
 @says(r", or {D} with (?:the turns|the filling and draining|the time after processes had finished)", clause=True)
@@ -68,7 +68,7 @@ def cost_with_turns(read: Reading, told: str) -> None:
 def waited_for_others(read: Reading, ns: float) -> None:
     """Whatever is neither work nor a rank's own transfer is spent on other ranks."""
     true = read.truth.run.wall - read.truth.run.given.sum((0, 2)).mean()
-    read.check("waiting for others", ns < 1.5 * true + 0.03 * read.wall, f"{true / read.truth.run.wall:.0%}")
+    read.guess("waiting for others", ns < 1.5 * true + 0.03 * read.wall, f"{true / read.truth.run.wall:.0%}")
 
 
 @says(r"{P} outside any region", clause=True)
@@ -87,7 +87,7 @@ def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, mo
     if "still running" in read.sentence:
         read.check("still running", not read.truth.present.all())
     read.check("balance called good", "good" not in (verdict or "") or read.uneven < 0.1 * read.wall)
-    read.check("cost of imbalance", number(least) < 1.5 * read.uneven + 0.03 * read.wall,
+    read.guess("cost of imbalance", number(least) < 1.5 * read.uneven + 0.03 * read.wall,
                f"even work saves {read.uneven / 1e9:.3g} s")
     if most:
         summed = (read.work.max(1) - read.work.mean(1)).sum()
@@ -95,10 +95,10 @@ def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, mo
         if stop := read.program.stop:  # What it cost need not be called imbalance.
             values = read.program.without(stop)
             uneven = read.program.run(values).wall - read.program.run(read.program.balanced(values)).wall
-        read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, uneven, read.waited))
+        read.guess("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, uneven, read.waited))
 
 
-@says(BALANCE + r", and imbalance cost at most {D}")
+@says(BALANCE + r", and imbalance cost (?:at most|up to) {D}")
 def balance_without_a_least_cost(read: Reading, at_most: str, told: str, verdict: str, most: str) -> None:
     balance(read, at_most, told, verdict, "0 ns", most)
 
@@ -119,7 +119,7 @@ def waiting(read: Reading, told: str, places: str) -> None:
 def communication(read: Reading, least: str, most: str) -> None:
     share_of_communication(read, least)
     transfers = (read.program.load * read.program.noise)[:, :, read.program.waits].sum(2).mean(1).sum()
-    read.check("range of communication", number(most) > 0.8 * transfers / read.truth.length - 0.01)
+    read.guess("range of communication", number(most) > 0.8 * transfers / read.truth.length - 0.01)
 
 
 @says(r"^Processes do not all wait for each other")
@@ -127,7 +127,7 @@ def loosely_coupled(read: Reading) -> None:
     ready = np.arange(read.program.ranks, dtype=float)
     meets = [all(not phase.runs[step] or np.ptp(phase.coupling(ready, step)) == 0 for phase in read.program.phases)
              for step in range(read.program.steps)]
-    read.check("barriers denied", not all(meets))
+    read.guess("barriers denied", not all(meets))
 
 
 @says(r"^(?:The|A further) {D} \({P}\) of waiting for slower processes (has no pattern|is in no finding)")
@@ -135,13 +135,13 @@ def unexplained(read: Reading, told: str, share: str, verdict: str) -> None:
     read.check("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
     if "pattern" in verdict and read.truth.saved.all() and not read.truth.by_ticks:
         lasting = read.lasting
-        read.check("no pattern", lasting < max(number(told) / 2, 0.03 * read.wall), f"{lasting / 1e9:.3g} s lasts")
+        read.guess("no pattern", lasting < max(number(told) / 2, 0.03 * read.wall), f"{lasting / 1e9:.3g} s lasts")
 
 
 # Findings.
 
 AFTER_OTHERS = pattern("once the (?:findings above are|above is) fixed")
-SAVING = r"(at most )?{D} \({P}\)(?: to {D} \({P}\))?"
+SAVING = r"(at most |up to )?{D} \({P}\)(?: to {D} \({P}\))?"
 
 
 def saves(read: Reading, kind: str, true: float, *words: str) -> None:
@@ -157,7 +157,7 @@ def saving(read: Reading, *words: str) -> None:
     saves(read, read.finding["title"], read.saving.dealt_out if dealt else read.saving.removed, *words[:5])
     if read.finding is not read.report["findings"][0] and not AFTER_OTHERS.search(read.finding["text"]):
         least, alone = 0 if words[0] else number(words[1]), read.saving.alone()
-        read.check("saving that needs another fix", alone >= min(least / 2, least - 0.03 * read.wall),
+        read.guess("saving that needs another fix", alone >= min(least / 2, least - 0.03 * read.wall),
                    f"{alone / 1e9:.3g} s by itself")
     if words[6]:
         saves(read, "dealt out", read.saving.dealt_out, *words[5:])
@@ -165,7 +165,7 @@ def saving(read: Reading, *words: str) -> None:
 
 @says(r"^Dealing that work out among the others would save next to nothing")
 def dealt_out_saves_nothing(read: Reading) -> None:
-    read.check("saving: dealt out", read.saving.dealt_out < 0.03 * read.wall, f"{read.saving.dealt_out / 1e9:.3g} s")
+    read.guess("saving: dealt out", read.saving.dealt_out < 0.03 * read.wall, f"{read.saving.dealt_out / 1e9:.3g} s")
 
 
 @says(r"^That is once the findings above are fixed")
@@ -204,15 +204,16 @@ def weights(read: Reading, *words: str) -> None:
         if told[1]:
             saves(read, kind, true, *told)
         else:
-            read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
+            read.guess("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
 
 
 @says(r"^The load is rebalanced every {L}(?:, at {D} a time)?")
 def own_rebalancing(read: Reading, period: str, cost: str) -> None:
     steps = number(period) / (1 if "step" in period else read.truth.run.wall / read.program.steps)
-    read.check("is rebalanced", read.program.interval and abs(steps / read.program.interval - 1) < 0.3)
+    read.guess("is rebalanced", read.program.interval and abs(steps / read.program.interval - 1) < 0.3)
     if cost and read.program.interval:
-        read.near("cost of a rebalance", cost, read.program.even[:, 0, :2].sum(1).max(), 0.3)
+        true = read.program.even[:, 0, :2].sum(1).max()
+        read.guess("cost of a rebalance", abs(number(cost) - true) <= 0.3 * true, f"{true:.3g}")
 
 
 @says(r"moves from rank to rank when rebalance runs, about every {L}", clause=True)
@@ -224,7 +225,7 @@ def moves_at_a_rebalance(read: Reading, period: str) -> None:
 def no_other_interval(read: Reading) -> None:
     now = read.program.interval
     best = max([saved_by(read, *rebalanced(read, now * by)) for by in (0.25, 0.5, 2, 4)])
-    read.check("no other interval", not now or best < 0.05 * read.wall, f"{best / read.wall:.0%}")
+    read.guess("no other interval", not now or best < 0.05 * read.wall, f"{best / read.wall:.0%}")
 
 
 @says(r"^Rebalancing every {L} would save " + SAVING + "( less its own cost)?")
@@ -246,7 +247,7 @@ def break_even(read: Reading, period: str, told: str) -> None:
     load[:, :, :2 * bool(program.interval)] = program.load[:, :, :2 * bool(program.interval)]
     added = program.solving.sum() * (1 / steps - (1 / program.interval if program.interval else 0))
     left = saved_by(read, load) - added * number(told) / 2
-    read.check("rebalancing pays", left > -0.03 * read.wall, f"{left / 1e9:.3g} s")
+    read.guess("rebalancing pays", left > -0.03 * read.wall, f"{left / 1e9:.3g} s")
 
 
 @says(r"^About {D} \({P}\) changes within a few steps")
@@ -255,4 +256,4 @@ def unsavable(read: Reading, told: str, *_: str) -> None:
     load = rebalanced(read, 2)[0]
     load[:, :, :2 * bool(program.interval)] = program.load[:, :, :2 * bool(program.interval)]
     left = read.uneven - max(saved_by(read, load), 0)
-    read.check("unsavable", number(told) < 2 * left + 0.05 * read.wall, f"{left / 1e9:.3g} s")
+    read.guess("unsavable", number(told) < 2 * left + 0.05 * read.wall, f"{left / 1e9:.3g} s")

@@ -2,11 +2,13 @@
 """Simulates programs, and tests what `report`, `stragglers` and `diff` say of them against the exact values.
 
     bench/oracle/score.py build/laggard [--seed 100000001] [--runs 100] [--noise TIMINGS.npy...] [--show 3]
+    bench/oracle/score.py build/laggard --seed 100000001 7000000001 8000000001 --runs 700 200 100 --large half
     bench/oracle/score.py build/laggard --keep FOLDER --explain --seeds 100000007 100000019
 
 Seeds under 100,000,000 draw programs of no particular field. From there on, the odd ones draw programs that are
-modelled on real ones. From 7,000,000,000 on, they draw solvers that are stopped, hang, die or have an odd shape. A true
-saving is what the program gains when it runs again with the fix. It exits with 1 if any statement is false.
+modelled on real ones. From 7,000,000,000 on, they draw solvers that are stopped, hang, die or have an odd shape. From
+8,000,000,000 on, they draw programs with 100 to 800 regions, or with particles that pile up. A true saving is what the
+program gains when it runs again with the fix. It exits with 1 if any statement is false, be it a fact or an estimate.
 """
 
 import argparse
@@ -32,16 +34,23 @@ from simulations import Climate, Coupled, Solver
 from stall_claims import check_diff, check_stragglers
 from training import Training
 from truth import FULL_DETAIL, Marks, Tracing, Truth
+from wide import ManyRegions, Particles, WideClimate
 
 COMMANDS = ("report", "stragglers", "diff")
 FIRST_MIXED_SEED = 100_000_000
 FIRST_UNLUCKY_SEED = 7_000_000_000
+FIRST_WIDE_SEED = 8_000_000_000
+WIDE = [ManyRegions, Particles, ManyRegions, Particles, WideClimate]  # In turn.
+# The steps for which a report has room with 98,304 ranks and 100 regions, and with 32,768 ranks and 40.
+SEARCH_STEPS = (16, 58)
 # By a seed's last digit.
 APPLICATIONS = {1: Solver, 3: Climate, 5: Coupled, 7: Training, 9: Training}
 
 
 def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: int = 0,
          counts: bool = False) -> Program:
+    if seed >= FIRST_WIDE_SEED:
+        return WIDE[seed % len(WIDE)](seed, measured, ranks)
     if seed >= FIRST_UNLUCKY_SEED:
         return Unlucky(seed, measured, ranks)
     if counts:
@@ -51,12 +60,19 @@ def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: i
     return FreeForm(seed, measured, long)
 
 
+def search_steps_of(seed: int, large: str) -> int:
+    """Zero for a run that is decoded whole. Seeds count in tens, since their last digit draws the kind of program."""
+    return SEARCH_STEPS[seed // 20 % 2] if large == "all" or large == "half" and seed // 10 % 2 else 0
+
+
 def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (), commands: Sequence[str] = COMMANDS,
-         keep: Path | None = None, long: bool = False, ranks: int = 0, counts: bool = False) -> Marks:
+         keep: Path | None = None, long: bool = False, ranks: int = 0, counts: bool = False,
+         large: str = "none") -> Marks:
     program = draw(seed, measured, long, ranks, counts)
     run = program.run()
-    tracing = Tracing(program, program.length(run), laggard, writer)
-    marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {run.wall / 1e9:.3g} s:", *program.story])
+    tracing = Tracing(program, program.length(run), laggard, writer, search_steps_of(seed, large))
+    marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {tracing.search_steps or 'all'} steps searched, "
+                         f"{run.wall / 1e9:.3g} s:", *program.story])
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
         try:
@@ -82,10 +98,10 @@ def examples(details: dict[int, str], show: int) -> list[str]:
 
 
 def print_score(marks: dict[int, Marks], show: int) -> None:
-    false: dict[str, dict[int, str]] = defaultdict(dict)
+    false: dict[str, dict[int, str]] = defaultdict(dict)  # The facts. Estimates are among the aims.
     aims: dict[str, list[tuple[bool, int, str]]] = defaultdict(list)
     for seed, of in marks.items():
-        for kind, detail in of.false:
+        for kind, detail in of.false_facts:
             false[kind].setdefault(seed, detail)
         for kind, met, detail in of.aims:
             aims[kind].append((met, seed, detail))
@@ -101,9 +117,12 @@ def print_score(marks: dict[int, Marks], show: int) -> None:
         return f"{sum(met)} of {len(met)} ({sum(met) / max(len(met), 1):.1%})"
 
     runs = marks.values()
+    twofold = sum(any(kind.startswith("saving:") for kind, _ in of.false) for of in runs)
     widths = sorted(width for of in runs for width in of.widths) or [np.nan]
-    print(f"\n{len(marks)} runs, {sum(bool(of.false) for of in runs)} with a false statement. "
+    print(f"\n{len(marks)} runs, {sum(bool(of.false_facts) for of in runs)} with a false fact, and "
+          f"{sum(bool(of.false) for of in runs)} with any false statement. "
           f"{sum(len(of.false) for of in runs)} statements are false and {sum(of.true for of in runs)} true.",
+          f"Estimates that hold: {share('estimate')}. Runs with a saving that is off twofold: {twofold}.",
           f"Causes that cost {LEAST_COST:.0%} or more, named with ranks, region and steps: {share('named')}. "
           f"In single steps at full detail: {share('in single steps, named')}.",
           f"Savings that are close: {share('saving')}.",
@@ -120,8 +139,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("laggard", type=Path)
     parser.add_argument("--writer", type=Path, help="clocked_trace, if it is not beside laggard")
-    parser.add_argument("--seed", type=int, default=FIRST_MIXED_SEED + 1, help="the first run's")
-    parser.add_argument("--runs", type=int, default=100)
+    parser.add_argument("--seed", type=int, nargs="+", default=[FIRST_MIXED_SEED + 1], help="the first run's")
+    parser.add_argument("--runs", type=int, nargs="+", default=[100], help="from each first seed")
     parser.add_argument("--every", type=int, default=1, help="the step between seeds: 2 keeps to one family")
     parser.add_argument("--seeds", type=int, nargs="+", help="just these runs")
     parser.add_argument("--ranks", type=int, default=0, help="about this many in each program that models a real one")
@@ -130,6 +149,8 @@ def main() -> int:
     parser.add_argument("--commands", nargs="+", choices=COMMANDS, default=COMMANDS)
     parser.add_argument("--counts", action="store_true", help="solvers that count their cells and bytes")
     parser.add_argument("--long", action="store_true", help="runs so long that some steps stand for the others")
+    parser.add_argument("--large", choices=["none", "half", "all"], default="none",
+                        help="the runs whose report has room for as few steps as that of a large run")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
     parser.add_argument("--keep", type=Path, help="a folder for the traces. Those that it has are used again, so "
                         "empty it when the writing of traces has changed")
@@ -140,18 +161,22 @@ def main() -> int:
         notes = json.loads(path.with_suffix(".json").read_text())
         waits = [notes["regions"].index(wait) if isinstance(wait, str) else wait for wait in notes["wait_regions"]]
         measured.append(noise_in(np.load(path).astype(float), waits))
-    seeds = args.seeds or range(args.seed, args.seed + args.runs * args.every, args.every)
+    seeds = args.seeds or [first + run * args.every for first, runs in zip(args.seed, args.runs, strict=True)
+                           for run in range(runs)]
     if args.keep:
         args.keep.mkdir(parents=True, exist_ok=True)
     writer = args.writer or args.laggard.with_name("clocked_trace")
     each = partial(mark, laggard=args.laggard.resolve(), writer=writer.resolve(),
                    measured=measured, commands=args.commands, keep=args.keep, long=args.long, ranks=args.ranks,
-                   counts=args.counts)
+                   counts=args.counts, large=args.large)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         marks = dict(zip(seeds, pool.map(each, seeds)))
     for of in marks.values() if args.explain else []:
         print(*of.notes, sep="\n  ")
-    print_score(marks, args.show)
+    for title, is_large in (("Decoded whole", False), ("As large runs", True)):
+        if some := {seed: of for seed, of in marks.items() if bool(search_steps_of(seed, args.large)) == is_large}:
+            print(f"\n{title}:")
+            print_score(some, args.show)
     return any(of.false for of in marks.values())
 
 

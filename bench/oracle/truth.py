@@ -22,6 +22,8 @@ FULL_DETAIL = {"budget": "replay", "windows": "clock"}
 class Marks:
     true: int = 0
     false: list[tuple[str, str]] = field(default_factory=list)  # Each one's kind, and what is wrong.
+    # Those of them that were not worded as estimates.
+    false_facts: list[tuple[str, str]] = field(default_factory=list)
     # Things that may miss now and then, such as savings: the kind, whether it was met, and the figures.
     aims: list[tuple[str, bool, str]] = field(default_factory=list)
     # Of savings in single steps at full detail: a range's top over its foot.
@@ -29,11 +31,15 @@ class Marks:
     blamed_over_budget: int = 0  # The ranks that are not blamed at full detail.
     notes: list[str] = field(default_factory=list)  # What the program is, and what is true of it.
 
-    def check(self, kind: str, holds: Any, detail: str = "") -> None:
+    def check(self, kind: str, holds: Any, detail: str = "", is_estimate: bool = False) -> None:
+        if is_estimate:
+            self.aim(f"estimate: {kind}", holds, detail)
         if holds:
             self.true += 1
-        else:
-            self.false.append((kind, detail))
+            return
+        self.false.append((kind, detail))
+        if not is_estimate:
+            self.false_facts.append((kind, detail))
 
     def near(self, kind: str, told: float, true: float, share: float, slack: float = 0, detail: str = "") -> None:
         self.check(kind, abs(told - true) <= share * abs(true) + slack, f"{told:.4g} for {true:.4g} {detail}")
@@ -45,8 +51,9 @@ class Marks:
 class Tracing:
     """How a program's runs are traced: by steps or ticks, with a clock or without, and on what budget."""
 
-    def __init__(self, program: Program, wall: float, laggard: Path, writer: Path) -> None:
-        self.program, self.laggard, self.writer = program, laggard, writer
+    def __init__(self, program: Program, wall: float, laggard: Path, writer: Path, search_steps: int = 0) -> None:
+        """With `search_steps`, the report has room for only so many steps, as it has in a large run."""
+        self.program, self.laggard, self.writer, self.search_steps = program, laggard, writer, search_steps
         random = program.random
         self.kind = str(random.choice(list(program.tracings), p=list(program.tracings.values())))
         if program.long:
@@ -134,6 +141,8 @@ class Truth:
         return self.program.lingering()
 
     def text(self, command: str, *words: object) -> str:
+        if command == "report" and self.tracing.search_steps:
+            words = (*words, "--search-steps", self.tracing.search_steps)
         return call(self.tracing.laggard, command, self.path, *words)
 
     def ask(self, command: str, *words: object) -> list[Record]:

@@ -23,6 +23,7 @@ struct Flags {
   std::string page;
   std::string out;
   size_t top = 0;
+  size_t search_steps = 0;
 };
 
 std::string render(const Flags& flags, const std::filesystem::path& trace,
@@ -54,7 +55,10 @@ int run(const Flags& flags) {
   const std::string name = page_is_trace ? flags.page : flags.trace.name();
   const std::string& out = page_is_trace || flags.page.empty() ? flags.out : flags.page;
   const query::Trace trace = flags.trace.open(name);
-  const analysis::Report report(trace, flags.trace.selection(trace));
+  const analysis::Report report(trace, flags.trace.selection(trace),
+                                flags.search_steps == 0
+                                    ? analysis::Effort()
+                                    : analysis::Effort::for_steps(trace, flags.search_steps));
   const std::string text = render(flags, name, report);
   if (out.empty() || out == "-") {
     write_stdout(text);
@@ -80,6 +84,9 @@ void define(CLI::App& app, Flags& flags) {
   add_value(app, "-o,--out", "FILE", flags.out,
             "A new file, which may end in .html or .json; by default the standard output");
   add_number(app, "--top", 1, 1'000'000, flags.top, "Show every table, with this many rows");
+  add_number(app, "--search-steps", analysis::kFewestPlanes, analysis::kFewValues,
+             flags.search_steps,
+             "Seek causes in at most this many steps; by default in as many as fit into 320 MB");
   app.footer(
       "--steps and --group narrow everything. --ranks and --regions narrow the tables only.\n\n"
       "Examples:\n"

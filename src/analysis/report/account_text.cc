@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
@@ -21,9 +22,19 @@ constexpr double kGoodBalance = 0.95;
 constexpr double kLeastPart = 0.005;
 constexpr double kLeastCoreHours = 0.1;
 
-std::string share_text(const Report& report, const AccountPart& part) {
+// The parts that are measured come first, and then those that are estimated.
+std::string shares_text(const Report& report) {
   const double wall_ns = report.series.wall_ns;
-  return fmt::format("{} {}", percent_text(part.ns / wall_ns), part.label);
+  std::vector<std::string> shares;
+  for (const bool is_estimate : {false, true}) {
+    std::string_view hedge = !is_estimate ? "" : shares.empty() ? "probably " : "and probably ";
+    for (const AccountPart& part : parts_of(report)) {
+      if (part.is_estimate == is_estimate && part.ns >= kLeastPart * wall_ns)
+        shares.push_back(fmt::format("{}{} {}", std::exchange(hedge, ""),
+                                     percent_text(part.ns / wall_ns), part.label));
+    }
+  }
+  return fmt::format("{}", fmt::join(shares, ", "));
 }
 
 bool have_ranks_left(const Report& report) {
@@ -35,7 +46,7 @@ bool have_ranks_left(const Report& report) {
 std::string cost_text(const Report& report) {
   const auto [least_ns, most_ns, besides] = imbalance_cost(report);
   std::string text = duration_text(least_ns);
-  if (besides.empty() && least_ns == 0 && most_ns > 0) return "at most " + duration_text(most_ns);
+  if (besides.empty() && least_ns == 0 && most_ns > 0) return "up to " + duration_text(most_ns);
   if (besides.empty() && most_ns > least_ns) return text + " to " + duration_text(most_ns);
   if (const double core_hours = least_ns * report.cores / 3.6e12; core_hours >= kLeastCoreHours)
     text += fmt::format(" ({} core-hours)", number_text(core_hours));
@@ -69,7 +80,7 @@ std::string balance_text(const Report& report) {
                     std::ranges::all_of(report.findings, small) &&
                     report.account.turns_ns < (1 - kGoodBalance) * report.series.wall_ns &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
-  return fmt::format(" Load balance is {}{:.2f}{}{}, and imbalance cost {}.",
+  return fmt::format(" Load balance is {}{:.2f}{}{}, and imbalance probably cost {}.",
                      is_exact ? "" : "at most ", work.balance(),
                      have_ranks_left(report) ? " among those still running" : "",
                      work.balance() < kPoorBalance ? ", which is poor"
@@ -151,19 +162,20 @@ std::vector<AccountPart> parts_of(const Report& report) {
   const bool decoded = report.series.longest_over_mean > 1;
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns,
-           std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns},
+           std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns, true},
           {"turns",
            stages_of(report) > 1 ? "waiting for pipelines to fill and drain"
                                  : "waiting as they take turns",
-           of.turns_ns, least_turns_ns, of.turns_ns + of.doubtful_ns},
+           of.turns_ns, least_turns_ns, of.turns_ns + of.doubtful_ns, true},
           {"communication",
            unlisted    ? "communication or imbalance that the budget hid"
            : !doubtful ? "communication"
            : of.untimed_ns > of.doubtful_ns / 2 && report.series.has_waits
                ? "communication or waiting for code that is not timed"
                : "communication or other waiting",
-           of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
-          {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
+           of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns, true},
+          {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns,
+           true},
           {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
           {"dead", "lost with processes that died", of.dead_ns, of.dead_ns, of.dead_ns},
@@ -176,10 +188,6 @@ std::string headline(const Report& report) {
   if (series.saved_steps == 0) return "No step has been saved here, so there is nothing to report.";
   if (series.work.max_ns == 0)
     return "No time was recorded in any work region, and waiting alone blames nobody.";
-  std::vector<std::string> shares;
-  for (const AccountPart& part : parts_of(report)) {
-    if (part.ns >= kLeastPart * series.wall_ns) shares.push_back(share_text(report, part));
-  }
   // The times of deaths follow, and none may lie after the run.
   const bool died_later =
       !report.trace.endings().deaths.empty() && report.left_out_ns > kLeastPart * series.wall_ns;
@@ -189,7 +197,7 @@ std::string headline(const Report& report) {
   return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
                      duration_text(series.wall_ns),
                      supposed ? ", if each step ended with its slowest process" : "",
-                     fmt::join(shares, ", "), balance_text(report));
+                     shares_text(report), balance_text(report));
 }
 
 std::vector<std::string> notes(const Report& report) {
@@ -220,13 +228,15 @@ std::vector<std::string> notes(const Report& report) {
     std::string& text = found.emplace_back(waiting_text(report));
     const double least_ns = account.communication_ns - account.doubtful_ns;
     if (account.doubtful_ns >= kLeastExcess * wall_ns && least_ns >= kLeastPart * wall_ns)
-      text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
+      text += fmt::format(" Communication itself probably took {} to {}.",
+                          percent_text(least_ns / wall_ns),
                           percent_text(account.communication_ns / wall_ns));
   }
   if (stages_of(report) > 1)
-    found.push_back(fmt::format(
-        "The processes form pipelines of {} stages, which are idle while they fill and drain.",
-        stages_of(report)));
+    found.push_back(
+        fmt::format("The processes probably form pipelines of {} stages, which are idle while they "
+                    "fill and drain.",
+                    stages_of(report)));
   // Short waits are lost in the error of decoding, and do not show whom they were for. Nor do the
   // sums of many steps.
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
@@ -234,7 +244,8 @@ std::vector<std::string> notes(const Report& report) {
       longest->horizon_steps > 1 + kNearlyAlways &&
       2 * (wall_ns - account.work_ns) > kLargeLoss * wall_ns)
     found.emplace_back(
-        "Processes do not all wait for each other in every step, so their delays overlap.");
+        "Processes probably do not all wait for each other in every step, so their delays "
+        "overlap.");
   return found;
 }
 

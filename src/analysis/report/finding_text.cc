@@ -143,14 +143,16 @@ struct Writer {
             finding.column && region_text(trace, finding.column) != printable(finding.group)
                 ? ", most of all" + place
                 : "",
-            &finding == report.findings.data() ? "" : " It sets the pace once the above is fixed.");
+            &finding == report.findings.data()
+                ? ""
+                : " It probably sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format(
             "{} {}.{}", who,
             finding.shape == Shape::kDrift ? got_slower(place) : took() + place + " " + when(),
             finding.is_doubtful
                 ? ""
-                : " Their messages are slow, or those of a rank that they wait for.");
+                : " Their messages are probably slow, or those of a rank that they wait for.");
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.{}", who,
                            was, lost, over, when(), crowding());
@@ -171,18 +173,19 @@ struct Writer {
       case Kind::kTurns:
         if (!finding.column)
           return fmt::format(
-              "the groups {} and {} work one after another, each while the other waits.",
+              "the groups {} and {} probably work one after another, each while the other waits.",
               printable(finding.group), printable(finding.next_group));
         if (finding.is_doubtful)
           return fmt::format(
               "processes may run {} one after another, since each waits for as long as all the "
               "others take there. A transfer that takes just as long would look the same.",
               region_text(trace, finding.column));
-        return fmt::format("processes run {} one after another, while the rest wait.",
+        return fmt::format("processes probably run {} one after another, while the rest wait.",
                            region_text(trace, finding.column));
       case Kind::kUntimedWork:
         return fmt::format(
-            "{} spent {} longer than the others outside any region, and the others waited. Time "
+            "{} probably spent {} longer than the others outside any region, and the others "
+            "waited. Time "
             "that code to learn what it is.",
             who, lost);
       case Kind::kRunsOn:
@@ -209,7 +212,8 @@ struct Writer {
             finding.shape == Shape::kSpell ? ", " + when() : "", path(), stay());
       case Kind::kUnevenBatches:
         return fmt::format(
-            "the time{} varies from step to step, alike in all stages of a pipeline.", place);
+            "the time{} varies from step to step, probably alike in all stages of a pipeline.",
+            place);
       case Kind::kLingering:
       case Kind::kNoise:
         return fmt::format("{}the work is uneven among the processes{}.{}",
@@ -336,7 +340,7 @@ struct Writer {
     const double stay_ns = finding.stay_steps * sum_of(report.series.moments, &Moment::wall_ns) /
                            report.series.saved_steps;
     return fmt::format(
-        " A rank stays heavy for about {}.",
+        " A rank probably stays heavy for about {}.",
         by_clock ? duration_text(stay_ns) : count_text(std::llround(finding.stay_steps), "step"));
   }
 

@@ -34,7 +34,7 @@ void expect_sense(const std::string& text) {
 // The most that the headline gives for the imbalance's cost, or else all that is not work.
 double stated_cost_ns(const Json& report) {
   static const std::regex cost(
-      R"(imbalance cost .*?([\d.,]+) (ns|us|ms|s|min|h)\b(?!.* (to|or) \d))");
+      R"(imbalance probably cost .*?([\d.,]+) (ns|us|ms|s|min|h)\b(?!.* (to|or) \d))");
   static const std::map<std::string, double> units = {{"ns", 1},  {"us", 1e3},   {"ms", 1e6},
                                                       {"s", 1e9}, {"min", 6e10}, {"h", 3.6e12}};
   const std::string headline = report["headline"];
@@ -63,7 +63,7 @@ void expect_sums(const Json& report) {
     EXPECT_THAT(finding["most_ns"], AllOf(Ge(ns), Le(wall_ns + slack_ns))) << finding;
     saved_ns += ns;
     const std::string text = finding["text"];
-    if (text.find("evenly would save") != std::string::npos ||
+    if (text.find("evenly would probably save") != std::string::npos ||
         text.find("Evening it out") != std::string::npos) {
       EXPECT_LE(finding["most_ns"], cost_ns) << finding;
       moved_ns += ns;

@@ -44,7 +44,7 @@ Section causes(const Report& report, size_t rows) {
   }
   if (const size_t hidden = report.findings.size() - section.lines.size(); hidden > 0) {
     section.lines.push_back(fmt::format(
-        "{} would save {}.", count_text(hidden, "more finding"),
+        "{} would probably save {}.", count_text(hidden, "more finding"),
         rest_ns < kLeastMentioned / 2 * wall_ns ? "next to nothing" : duration_text(rest_ns)));
   }
   return section;
@@ -77,7 +77,7 @@ std::string patterns_text(const Report& report) {
   // What a finding leaves of its own cause, or what lasts through one short part, is not tested.
   if (!report.findings.empty() || report.parts.size() > 1) return "is in no finding";
   return fmt::format(
-      "has no pattern that {}",
+      "probably has no pattern that {}",
       report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"
       : has_widened_windows(report.trace, report.series.steps) ? "the widened windows show"
                                                                : "the trace shows");

@@ -1,4 +1,4 @@
-// What fixes and remedies would save, in words.
+// What fixes and remedies would save, in words. All of it is estimated, and says "probably".
 #include <fmt/format.h>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -28,7 +28,7 @@ std::string saving_text(const Report& report, const Saving& saving) {
   const auto [ns, least_ns, most_ns] = saving;
   if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * report.series.wall_ns)
     return share_text(report, ns);
-  if (least_ns < kLeastFootTold * most_ns) return "at most " + share_text(report, most_ns);
+  if (least_ns < kLeastFootTold * most_ns) return "up to " + share_text(report, most_ns);
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
 
@@ -92,8 +92,8 @@ std::string advice_sentence(const Report& report, const Finding& finding) {
 std::string saving_sentence(const Report& report, const Finding& finding) {
   if (finding.is_interference() && !finding.masked &&
       finding.saving().most_ns < kLeastTold * report.series.wall_ns)
-    return "That cost the run next to nothing.";
-  std::string text = fmt::format("{} would save {}",
+    return "That probably cost the run next to nothing.";
+  std::string text = fmt::format("{} would probably save {}",
                                  finding.kind == Kind::kTurns ? "Running it on all at once"
                                  : finding.is_dealt_out()     ? "Dealing that work out evenly"
                                  : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
@@ -113,7 +113,7 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
         finding.dealt_out->least_ns > 0 ? saving_text(report, *finding.dealt_out) : "less");
   text += finding.masked ? ", and clears the way for what follows." : ".";
   if (dealt_less && is_nothing(*finding.dealt_out))
-    text += " Dealing that work out among the others would save next to nothing.";
+    text += " Dealing that work out among the others would probably save next to nothing.";
   // Each figure is for after the findings above. That goes unsaid only if it surely makes no odds.
   const bool may_depend =
       finding.kind >= Kind::kGrowsToRegrid ||
@@ -139,7 +139,8 @@ std::string remedies_text(const Report& report) {
     const bool is_slight = saving.most_ns < kLeastExcess * report.series.wall_ns;
     return is_slight ? "next to nothing" : saving_text(report, saving);
   };
-  std::string text = "Fixed weights in the partitioner would save " + weights_text(of.weights);
+  std::string text =
+      "Fixed weights in the partitioner would probably save " + weights_text(of.weights);
   // A trace does not show where load lies inside a rank, and ticks not even its work at rest.
   if (of.spot && of.spot->ns < kNotablyLess * of.weights.ns && !text.ends_with("nothing"))
     text += fmt::format(", or {} if the load is too concentrated to split",
@@ -157,12 +158,12 @@ std::string remedies_text(const Report& report) {
     text.clear();
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
-    text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
+    text += fmt::format(" The load is probably rebalanced every {}{}.", every(own.period),
                         own.cost_ns ? ", at " + duration_text(*own.cost_ns) + " a time" : "");
-    if (!of.advice) text += " No other interval would save much.";
+    if (!of.advice) text += " Probably no other interval would save much.";
   }
   if (of.advice) {
-    text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
+    text += fmt::format(" Rebalancing every {} would probably save {}", every(of.advice->steps),
                         saving_text(report, of.advised));
     const double added =
         of.saved_steps * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
@@ -176,7 +177,8 @@ std::string remedies_text(const Report& report) {
   // Ticks do not show what changes from step to step.
   if (of.unsavable_ns >= least_ns && !report.series.in_ticks())
     text += fmt::format(
-        " About {} changes within a few steps, and only a balancer that knows each step's work in "
+        " About {} probably changes within a few steps, and only a balancer that knows each step's "
+        "work in "
         "advance could save it.",
         share_text(report, of.unsavable_ns));
   return boost::trim_left_copy(text);

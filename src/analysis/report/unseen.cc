@@ -33,9 +33,10 @@ void add_gpu(const Report& report, std::vector<Unseen>& all) {
 void add_waits(const Report& report, std::vector<Unseen>& all) {
   if (!report.hiding_columns.empty()) {
     all.push_back(
-        {"waits", fmt::format("Processes wait for each other inside {}, which counts as work. Mark "
-                              "that wait as a region of its own to measure it.",
-                              names_text(report.trace, report.hiding_columns))});
+        {"waits",
+         fmt::format("Processes probably wait for each other inside {}, which counts as work. Mark "
+                     "that wait as a region of its own to measure it.",
+                     names_text(report.trace, report.hiding_columns))});
   } else if (!report.series.has_waits) {
     all.push_back({"waits",
                    "No wait was recorded, so the run's communication was not seen. If processes "

@@ -38,6 +38,7 @@ struct AccountPart {
   double ns = 0;
   double least_ns = 0;
   double most_ns = 0;
+  bool is_estimate = false;  // No trace shows for whom a process waited.
 };
 
 std::vector<AccountPart> parts_of(const Report& report);

@@ -196,6 +196,15 @@ void choose_evenly(const Series& series, size_t count, size_t most_blocks, Choos
 
 }  // namespace
 
+Effort Effort::for_steps(const query::Trace& trace, size_t steps) {
+  const size_t held = steps * trace.ranks() * (trace.regions().size() + kWorkingColumns);
+  const Effort usual;
+  const auto scaled = [times = 1.0 * held / usual.held_values](size_t values) {
+    return static_cast<size_t>(times * values);
+  };
+  return {scaled(usual.decoded_values), held, scaled(usual.measured_values)};
+}
+
 Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
   const size_t plane_values = std::max<size_t>(trace.ranks() * series.regions.size(), 1);
   const size_t most_planes = std::max<size_t>(

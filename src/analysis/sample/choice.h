@@ -13,8 +13,12 @@ namespace laggard::analysis {
 
 // What a report may spend on decoded values.
 struct Effort {
-  size_t decoded_values = 600'000'000;  // About a third of a second on eight cores.
-  size_t held_values = 80'000'000;      // Four bytes each.
+  size_t decoded_values = 600'000'000;     // About a third of a second on eight cores.
+  size_t held_values = 80'000'000;         // Four bytes each.
+  size_t measured_values = 2'700'000'000;  // For each fact that the last pass measures.
+
+  // All three in their usual proportions, with room for so many steps of that trace.
+  static Effort for_steps(const query::Trace& trace, size_t steps);
 };
 
 struct Choice {

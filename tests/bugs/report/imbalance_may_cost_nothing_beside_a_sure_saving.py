@@ -18,7 +18,7 @@ ms[:, :, -1] += 15 if CONTROL else 30 * rng.random((400, 1))
 found = report(replay(ms, ["r0", "r1", "r2", "barrier"]))
 heavy = found["findings"][0]
 verdict(
-    bool(re.search("cost (0 ns|at most)", found["headline"])) and heavy["least_ns"] > 0.05 * found["wall_ns"],
+    bool(re.search("cost (0 ns|at most|up to)", found["headline"])) and heavy["least_ns"] > 0.05 * found["wall_ns"],
     "a least cost that agrees with the finding's least saving",
     f"'{found['headline']}' and '{heavy['text']}'",
 )

@@ -46,7 +46,7 @@ def check():
     laggard("run", "--out", "t.lag", "--", "./app", 0 if CONTROL else 15000)
     found = report("t.lag")
     heavy = found["findings"][0]
-    wrong = re.search("cost (0 ns|at most)", found["headline"]) and heavy["least_ns"] > 0.05 * found["wall_ns"]
+    wrong = re.search("cost (0 ns|at most|up to)", found["headline"]) and heavy["least_ns"] > 0.05 * found["wall_ns"]
     return not wrong, "a least cost that agrees with the least saving", f"{found['headline']} {heavy['text']}"
 
 
