@@ -43,7 +43,7 @@ TEST(Remedies, TheAdvisedIntervalIsNearTheBestAndSavesWhatWasPromised) {
 TEST(Remedies, NoOtherIntervalIsAdvisedWhereTheBestIsInUse) {
   const Answer answer(rebalanced(20, 200).trace());
   EXPECT_FALSE(answer.report.remedies.value().advice);
-  EXPECT_THAT(remedies_text(answer.report), HasSubstr("No other interval"));
+  EXPECT_THAT(remedies_text(answer.report), HasSubstr("no other interval"));
 }
 
 TEST(Remedies, NoiseThatLingersALittleEarnsNoRebalancing) {
