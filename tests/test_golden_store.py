@@ -7,7 +7,8 @@ The kept rows are 1908e41's too, with the folders of two stores that had saved 6
 rank r of 4 worked for 5 ms + r us + s ns.
 
 golden/write_format_4.py made all the files of version 4. They hold the same job's last rows as a segment: on disk in
-steps and in ticks, as `run` kept them, and in the folders of three stores.
+steps and in ticks, as `run` kept them, and in the folders of three stores. The same script made those of
+release 1.4.1 (0f31ff5d), which added fields to that version.
 """
 
 import shutil
@@ -22,7 +23,7 @@ KILLED_STEPS = 16
 SECRET = "the golden folder's secret\n"  # Since version 3, a folder refuses any other.
 
 
-@pytest.fixture(params=["store-v1", "store-v2", "store-v3", "store-v4"])
+@pytest.fixture(params=["store-v1", "store-v2", "store-v3", "store-v4", "store-1.4.1"])
 def golden(request):
     return Path(__file__).with_name("golden") / request.param
 
@@ -149,7 +150,8 @@ def test_backups_of_release_1_2_are_marked_when_all_three_are_restored(stores, l
 
 
 @pytest.mark.parametrize("name, flags", [
-    ("kept-rows-v4", ("--rows", "rows")), ("rows-of-run-v4", ("--rows", "rows")), ("segments-v4", ())])
+    ("kept-rows-v4", ("--rows", "rows")), ("rows-of-run-v4", ("--rows", "rows")), ("segments-v4", ()),
+    ("kept-rows-1.4.1", ("--rows", "rows")), ("rows-of-run-1.4.1", ("--rows", "rows")), ("segments-1.4.1", ())])
 def test_a_segment_on_disk_or_in_the_stores_folders_completes_its_run(laggard, name, flags):
     unpack(laggard, name)
     assert not laggard("close", "tide", "--data", "store0", "--data", "store1", *flags, "--out", "t.lag").stderr
@@ -159,20 +161,22 @@ def test_a_segment_on_disk_or_in_the_stores_folders_completes_its_run(laggard, n
                       ("files", [13, 12, 11, 10])]
 
 
-def test_a_segment_of_ticks_completes_its_run(laggard):
-    unpack(laggard, "kept-ticks-v4")
+@pytest.mark.parametrize("name", ["kept-ticks-v4", "kept-ticks-1.4.1"])
+def test_a_segment_of_ticks_completes_its_run(laggard, name):
+    unpack(laggard, name)
     laggard("close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows", "--out", "t.lag")
     assert {window["state"] for window in laggard.json("windows", "t.lag")} == {"saved"}
     assert sum(line["sum_ns"] for line in laggard.json("slowest", "t.lag", "--regions", "work")) == sum(
         5_000_000 + 1000 * rank + step for rank in range(4) for step in range(100))
 
 
-def test_live_stores_serve_the_segment_in_their_folders(stores, laggard):
+@pytest.mark.parametrize("name", ["segments-v4", "segments-1.4.1"])
+def test_live_stores_serve_the_segment_in_their_folders(stores, laggard, name):
     for index in range(3):
         stores.kill(index)
         shutil.rmtree(laggard.folder / f"store{index}", ignore_errors=True)
     (laggard.folder / "cluster.json.secret").write_text(SECRET)
-    unpack(laggard, "segments-v4")
+    unpack(laggard, name)
     for index in range(3):
         stores.start(index)
     stores.await_three_copies()

@@ -127,9 +127,10 @@ def test_an_earlier_releases_sampled_times_are_not_called_exact(laggard, name):
     assert "estimates from samples" in " ".join(laggard("report", GOLDEN / name).stdout.split())
 
 
-def test_format_4_has_the_times_counts_and_labels_that_its_program_gave(laggard):
+@pytest.mark.parametrize("name", ["lives-4.lag", "lives-1.4.1.lag"])
+def test_format_4_has_the_times_counts_and_labels_that_its_program_gave(laggard, name):
     """See golden/known_ranks.c. A death makes its step a gap."""
-    trace, ends = GOLDEN / "lives-4.lag", {1: 0, 3: 64, 5: 100, 7: 120, 9: 150}
+    trace, ends = GOLDEN / name, {1: 0, 3: 64, 5: 100, 7: 120, 9: 150}
     working = {step: [rank for rank in range(12) if step < ends.get(rank, 200)]
                for step in range(201) if step not in (120, 150)}
     assert {line["first_step"]: line["sum_ns"] for line in laggard.json("slowest", trace, "--regions", "work")} == {
@@ -140,8 +141,9 @@ def test_format_4_has_the_times_counts_and_labels_that_its_program_gave(laggard)
     assert [window["label"] for window in laggard.json("windows", trace, "--steps", "70-71")] == [570, 571]
 
 
-def test_format_4_has_the_ends_and_tails_that_its_program_gave(laggard):
-    [info] = laggard.json("info", GOLDEN / "lives-4.lag")
+@pytest.mark.parametrize("name", ["lives-4.lag", "lives-1.4.1.lag"])
+def test_format_4_has_the_ends_and_tails_that_its_program_gave(laggard, name):
+    [info] = laggard.json("info", GOLDEN / name)
     assert [(left["ranks"][0]["first"], left["step"], left["how"]) for left in info["departures"]] == [
         (1, 1, "finished"), (3, 65, "finished"), (5, 101, "finished"), (7, 120, "died"), (9, 150, "died")]
     assert [(tail["ranks"], tail["ns"]) for tail in info["tails"] if tail["region"] == "output"] == [([7], [7_000_007])]

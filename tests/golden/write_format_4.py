@@ -1,4 +1,4 @@
-"""Wrote the golden files of format 4 with the build of eddf2b5d. It shows what they hold.
+"""Wrote the golden files of format 4 with the build of eddf2b5d, and those named 1.4.1 with that of 0f31ff5d.
 
     GOLDEN_OUT=FOLDER python3 -m pytest -n 8 -o 'python_functions=write_*' tests/golden/write_format_4.py
 
