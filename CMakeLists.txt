@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-set(LAGGARD_VERSION 1.4.1)
+set(LAGGARD_VERSION 1.5.0)
 string(REGEX MATCH "^[0-9]+" LAGGARD_MAJOR_VERSION ${LAGGARD_VERSION})
 include(cmake/Application.cmake)
 

@@ -221,3 +221,19 @@ def test_totals_with_a_column_for_each_timer_name_the_slow_ranks(laggard, tmp_pa
     assert [region["name"] for region in regions] == ["VELO", "PRES", "MPI_Wait"]
     assert [region["kind"] for region in regions] == ["work", "work", "wait"]
     assert laggard.json("report", "t.lag")[0]["findings"][0]["ranks"] == list(range(64, 96))
+
+
+def test_undecided_time_is_neither_work_nor_waiting_and_stays_so_in_an_export(laggard, tmp_path):
+    rows = [f"{step},{rank},{region},{kind},{ms}" for step in range(40) for rank in range(4)
+            for region, kind, ms in (("solve", "work", 60), ("rest", "undecided", 20), ("halo", "wait", 30))]
+    (tmp_path / "in.csv").write_text("\n".join(["step,rank,region,kind,time_ms", *rows]))
+    laggard("replay", "in.csv", "--out", "t.lag")
+    laggard("export", "t.lag", "--out", "back.csv")
+    laggard("replay", "back.csv", "--out", "back.lag")
+    for trace in ("t.lag", "back.lag"):
+        assert [region["kind"] for region in laggard.json("info", trace)[0]["regions"]] == ["work", "undecided", "wait"]
+    assert {line["sum_ns"] for line in laggard.json("slowest", "t.lag", "--total")} == {4 * 60_000_000}
+    parts = {of["part"]: (of["ns"], of["most_ns"]) for of in laggard.json("report", "t.lag")[0]["account"]}
+    assert parts["undecided"][0] == 800_000_000
+    assert parts["work"] == (2_400_000_000, 3_200_000_000)
+    assert parts["communication"] == (1_200_000_000, 2_000_000_000)

@@ -20,7 +20,7 @@ module laggard
   public :: laggard_step_within, laggard_finish, laggard_set, laggard_size
   public :: laggard_count, laggard_count_set, laggard_count_add
 
-  integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1
+  integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1, LAGGARD_UNDECIDED = 3
   integer, parameter, public :: LAGGARD_OK = 0, LAGGARD_OFF = -1, LAGGARD_INVALID = -2, &
                                 LAGGARD_FULL = -3, LAGGARD_TAKEN = -4, LAGGARD_SYSTEM = -5
 

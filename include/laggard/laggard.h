@@ -36,8 +36,9 @@
 extern "C" {
 #endif
 
-/* Blame comes from work regions only: a long wait means that some other process was slow. */
-enum { LAGGARD_WORK = 0, LAGGARD_WAIT = 1 };
+/* Blame comes from work regions only: a long wait means that some other process was slow.
+ * Time that may be either is undecided, and counts as neither. */
+enum { LAGGARD_WORK = 0, LAGGARD_WAIT = 1, LAGGARD_UNDECIDED = 3 };
 
 /* As the rank and size: take both from the variables that mpirun or srun set. */
 enum { LAGGARD_AUTO = -1 };

@@ -82,7 +82,7 @@ LAGGARD_API int laggard_launched_size(void);
 /* Has the clock cut whatever is not saved yet, unless the program insists on steps. */
 LAGGARD_API void laggard_turn_to_clock(void);
 
-/* LAGGARD_WORK or LAGGARD_WAIT, or a failure. */
+/* LAGGARD_WORK, LAGGARD_WAIT or LAGGARD_UNDECIDED, or a failure. */
 LAGGARD_API int laggard_region_kind(int region);
 
 /* Before set-up: makes room for 256 regions of laggard_try_region's, beside the program's own. */

@@ -94,7 +94,7 @@ std::string region_text(const query::Trace& trace, size_t column) {
     text += fmt::format("  (some ranks marked it as {})",
                         region.kind == RegionKind::kWork ? "a wait" : "work");
   }
-  return fmt::format("{:>5}  {}  {}\n", column, query::kind_name(region.kind), text);
+  return fmt::format("{:>5}  {}  {}\n", column, query::kind_name(region), text);
 }
 
 std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& facts, bool live) {

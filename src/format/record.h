@@ -11,7 +11,7 @@ namespace laggard::format {
 
 inline constexpr std::string_view kRecordMagic = "LAGREC";
 // The version that is written. Every earlier one is read.
-inline constexpr uint8_t kFormatVersion = 4;
+inline constexpr uint8_t kFormatVersion = 5;
 // From this one on, a block says who lived in it: see roll.h.
 inline constexpr uint8_t kFirstVersionWithRoll = 4;
 

@@ -383,6 +383,9 @@ class Reading {
     if (boost::istarts_with(kind, "wait", std::locale::classic())) {
       known = RegionKind::kWait;
       has_stated_kind_[last_region_] = true;
+    } else if (boost::iequals(kind, "undecided", std::locale::classic())) {
+      table_.regions[last_region_] = undecided_region(table_.regions[last_region_].name);
+      has_stated_kind_[last_region_] = true;
     } else if (!has_stated_kind_[last_region_] &&
                boost::iequals(kind, "work", std::locale::classic())) {
       known = RegionKind::kWork;

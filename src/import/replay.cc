@@ -100,6 +100,7 @@ std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayO
         if (chosen[column].value_or(kind) != kind)
           throw Error("{} cannot be both a wait and work", in_quotes(regions[column].name));
         chosen[column] = regions[column].kind = kind;
+        regions[column].nature = Nature::kPlain;
       }
     }
   };
@@ -107,7 +108,7 @@ std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayO
   choose(options.work_regions, "--work-regions", RegionKind::kWork);
   for (size_t column = 0; column < regions.size(); ++column) {
     const Region& region = regions[column];
-    if (chosen[column] || region.kind != RegionKind::kWait ||
+    if (chosen[column] || region.kind != RegionKind::kWait || region.is_undecided() ||
         kind_by_name(region.name) != region.kind)
       continue;
     options.tell(

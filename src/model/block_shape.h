@@ -51,10 +51,12 @@ enum class Nature : uint8_t {
   // Kernels are not traced, so time in these two may be a GPU's work or its wait for other ranks.
   kInGpuLibrary,  // Its parent was in a GPU's driver or runtime.
   kBesideGpu,     // No samples divide it, and its process had loaded a GPU's driver.
+  // It may be work or waiting. Its kind is kWait, so that it is in no sum of work.
+  kUndecided,
 };
 // One that this release does not know is plain.
 inline Nature nature_numbered(uint32_t number) {
-  return number <= static_cast<uint32_t>(Nature::kBesideGpu) ? static_cast<Nature>(number)
+  return number <= static_cast<uint32_t>(Nature::kUndecided) ? static_cast<Nature>(number)
                                                              : Nature::kPlain;
 }
 
@@ -72,6 +74,7 @@ struct Region {
   int64_t sampling_error_ns = 0;
 
   bool is_count() const { return kind == RegionKind::kCount; }
+  bool is_undecided() const { return kind == RegionKind::kWait && nature == Nature::kUndecided; }
   bool is_of_caller() const {
     return nature == Nature::kOfCaller || nature == Nature::kOfWantedCaller;
   }
@@ -89,6 +92,10 @@ struct Region {
   static int64_t error_of_ms(uint32_t ms) { return ms * int64_t{1'000'000}; }
   bool operator==(const Region&) const = default;
 };
+
+inline Region undecided_region(std::string name) {
+  return {.name = std::move(name), .kind = RegionKind::kWait, .nature = Nature::kUndecided};
+}
 
 // A list that never changes, so that copies share it. A long trace has thousands of blocks with the
 // same hundreds of names.

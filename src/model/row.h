@@ -10,7 +10,8 @@ namespace laggard {
 // Blame comes from work only: the longest waits belong to the processes that arrived first.
 // A count is no time. It shares a process's table and rows with the regions as far as the leaf, and
 // is never among a block's regions.
-enum class RegionKind : uint8_t { kWork = 0, kWait = 1, kCount = 2 };
+// Only a ring's table has kUndecided. Its reader makes a Region of it that is_undecided().
+enum class RegionKind : uint8_t { kWork = 0, kWait = 1, kCount = 2, kUndecided = 3 };
 
 // Why a row has no values. Where several hold, the last counts.
 enum class Lack : uint8_t {

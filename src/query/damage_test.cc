@@ -187,7 +187,7 @@ TEST_F(Damage, AnUnknownVersionIsRefusedByName) {
       {reinterpret_cast<const char*>(&header), offsetof(format::RecordHeader, self)});
   std::string bytes = intact_;
   std::memcpy(bytes.data(), &header, sizeof header);
-  EXPECT_THAT([&] { open(bytes); }, ThrowsMessage<Error>(HasSubstr("format version 5")));
+  EXPECT_THAT([&] { open(bytes); }, ThrowsMessage<Error>(HasSubstr("format version 6")));
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ Json describe_regions(const Trace& trace) {
   Json regions = Json::array();
   for (size_t column = 0; column < trace.regions().size(); ++column) {
     const Region& region = trace.regions()[column];
-    Json facts = {{"name", valid_utf8(region.name)}, {"kind", kind_name(region.kind)}};
+    Json facts = {{"name", valid_utf8(region.name)}, {"kind", kind_name(region)}};
     if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
     if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
     if (trace.may_have_folded(column, {0, trace.steps()})) facts["partly_folded"] = true;
@@ -127,7 +127,10 @@ bool has_work_steps(const Trace& trace, const Window& window) {
   return window.steps.count == 1 || trace.block(window.block).shape.work_steps;
 }
 
-std::string_view kind_name(RegionKind kind) { return kind == RegionKind::kWait ? "wait" : "work"; }
+std::string_view kind_name(const Region& region) {
+  if (region.is_undecided()) return "undecided";
+  return region.kind == RegionKind::kWait ? "wait" : "work";
+}
 
 std::string_view cut_name(Cut cut) { return cut == Cut::kClock ? "clock" : "steps"; }
 
@@ -186,9 +189,9 @@ Json describe_trace(const Trace& trace) {
       {"unbalanced_calls", unbalanced_calls},
       {"departures", describe_departures(trace)},
       {"deaths", describe_deaths(trace)},
-      {"tails", describe_tails(trace.endings().tails)},
+      {"tails", describe_tails(trace, trace.endings().tails)},
       {"tail_counts", describe_tail_counts(trace.endings().tail_counts)},
-      {"hang_note", describe_tails(trace.hang_note())},
+      {"hang_note", describe_tails(trace, trace.hang_note())},
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"rests_on_calendars", trace.rests_on_calendars()},

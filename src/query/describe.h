@@ -32,7 +32,7 @@ uint32_t held_region_ppm(const Trace& trace);
 bool has_step_lists(const Trace& trace, const Window& window);
 // Whether each of its steps has its own values of work, within the bounds.
 bool has_work_steps(const Trace& trace, const Window& window);
-std::string_view kind_name(RegionKind kind);
+std::string_view kind_name(const Region& region);
 std::string_view cut_name(Cut cut);
 // Which kind of window the trace has, as a phrase: "the application's steps", "ticks of 100 ms", or
 // each in turn with its steps.

@@ -142,10 +142,14 @@ Json describe_deaths(const Trace& trace) {
   });
 }
 
-Json describe_tails(const std::vector<Tail>& tails) {
-  return mapped(tails, [](const Tail& tail) -> Json {
+Json describe_tails(const Trace& trace, const std::vector<Tail>& tails) {
+  return mapped(tails, [&](const Tail& tail) -> Json {
+    const std::optional<size_t> column = trace.column_of(tail.region);
+    const bool is_undecided = column && trace.regions()[*column].is_undecided();
     return {{"region", valid_utf8(tail.region)},
-            {"kind", tail.wait ? "wait" : "work"},
+            {"kind", is_undecided ? "undecided"
+                     : tail.wait  ? "wait"
+                                  : "work"},
             {"sum_ns", tail.sum_ns},
             {"ranks", mapped(tail.longest, &Tail::Part::rank)},
             {"ns", mapped(tail.longest, &Tail::Part::ns)}};

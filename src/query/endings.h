@@ -17,7 +17,7 @@ std::string deaths_text(const Trace& trace);
 std::string tails_text(const Endings& endings);
 
 nlohmann::ordered_json describe_deaths(const Trace& trace);
-nlohmann::ordered_json describe_tails(const std::vector<Tail>& tails);
+nlohmann::ordered_json describe_tails(const Trace& trace, const std::vector<Tail>& tails);
 nlohmann::ordered_json describe_tail_counts(const std::vector<Tail>& counts);
 
 }  // namespace laggard::query

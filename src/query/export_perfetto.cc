@@ -32,7 +32,7 @@ class Timeline {
     for (const size_t column : selection.columns) {
       const Region& region = trace.regions()[column];
       regions_.push_back(
-          fmt::format(R"("name":{},"cat":"{}")", json_string(region.name), kind_name(region.kind)));
+          fmt::format(R"("name":{},"cat":"{}")", json_string(region.name), kind_name(region)));
     }
     output_(fmt::format(
         R"({{"displayTimeUnit":"ms","otherData":{{"timeline":"{0}"}},"traceEvents":[)"

@@ -232,8 +232,7 @@ void export_lines(const Trace& trace, const Selection& selection, const Dialect&
                   bool with_times, const Output& output) {
   const auto text_of = [&](size_t column) {
     const Region& region = trace.regions()[column];
-    return fmt::format(fmt::runtime(dialect.column), dialect.quote(region.name),
-                       kind_name(region.kind));
+    return fmt::format(fmt::runtime(dialect.column), dialect.quote(region.name), kind_name(region));
   };
   const LineWriter writer(trace, selection, dialect, mapped(selection.columns, text_of),
                           with_times);

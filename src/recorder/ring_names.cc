@@ -37,14 +37,15 @@ void RingNames::refresh() {
     std::memcpy(&header, table + known_table_bytes_, sizeof header);
     const size_t name_at = known_table_bytes_ + sizeof header;
     if (name_at + header.name_bytes > end || header.name_bytes == 0 ||
-        header.kind > RegionKind::kCount) {
+        header.kind > RegionKind::kUndecided) {
       break;
     }
     std::string name(table + name_at, header.name_bytes);
     if (hash_of_name(name) != part_of<RegionEntry>(ring_, offsets.entries)[regions.size()].hash) {
       break;
     }
-    regions.push_back({std::move(name), header.kind});
+    regions.push_back(header.kind == RegionKind::kUndecided ? undecided_region(std::move(name))
+                                                            : Region{std::move(name), header.kind});
     has_waits_ |= header.kind == RegionKind::kWait;
     known_table_bytes_ = name_at + header.name_bytes;
   }

@@ -40,7 +40,9 @@ laggard_recorder* open_recorder(const Source& source, uint32_t rank, const Produ
   int result = laggard_recorder_open(&options, &recorder);
   for (const Region& region : source.regions()) {
     if (result < 0) break;
-    const int kind = region.kind == RegionKind::kWait ? LAGGARD_WAIT : LAGGARD_WORK;
+    const int kind = region.is_undecided()              ? LAGGARD_UNDECIDED
+                     : region.kind == RegionKind::kWait ? LAGGARD_WAIT
+                                                        : LAGGARD_WORK;
     result = laggard_recorder_region(recorder, region.name.c_str(), kind);
   }
   for (const CountSource& count : source.counts) {

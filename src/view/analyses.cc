@@ -61,7 +61,7 @@ json describe_diff(const query::Subject& a, const query::Subject& b) {
   json regions = json::array();
   for (const analysis::RegionChange& change : comparison.regions) {
     regions.push_back({{"name", valid_utf8(change.region.name)},
-                       {"kind", query::kind_name(change.region.kind)},
+                       {"kind", query::kind_name(change.region)},
                        {"total_ns", change.total_ns},
                        {"doubtful", change.doubtful},
                        {"includes", mapped(change.included, valid_utf8)}});

@@ -51,7 +51,7 @@ json describe_regions(const query::Trace& trace) {
     const Region& region = trace.regions()[column];
     const std::optional<size_t> parent = trace.parent_of(column);
     regions.push_back({{"name", valid_utf8(region.name)},
-                       {"kind", query::kind_name(region.kind)},
+                       {"kind", query::kind_name(region)},
                        {"partly_folded", trace.may_have_folded(column, {0, trace.steps()})},
                        {"parent", parent ? json(*parent) : json()},
                        {"source", valid_utf8(region.source)},

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {[first: number, count: number][]} RankSet
- * @typedef {{name: string, kind: "work" | "wait", parent: ?number, source: string,
+ * @typedef {{name: string, kind: "work" | "wait" | "undecided", parent: ?number, source: string,
  *            sampling_error_ns: number, partly_folded: boolean}} Region
  * @typedef {{name: string, ranks: RankSet}} Group
  * @typedef {{text: string, rank: number}} Whereabouts

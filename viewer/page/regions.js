@@ -20,7 +20,7 @@ function figureOf(model, region) {
   const totals = totalsOf(model);
   if (!totals) return NaN;
   if (region === null) return totals.imbalance_ns[0];
-  if (model.run.regions[region].kind === "wait") return totals.mean_ns[region + 1] ?? 0;
+  if (model.run.regions[region].kind !== "work") return totals.mean_ns[region + 1] ?? 0;
   return totals.among_workers[region]?.imbalance_ns ?? totals.imbalance_ns[region + 1] ?? 0;
 }
 

@@ -96,7 +96,7 @@ def _exact_sums(tallies: NDArray[Any]) -> NDArray[Any]:
     return np.array([of if np.isnan(of) else int(of) + int(rest) for of, rest in zip(sums, rests)], dtype=object)
 
 
-def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool]) -> pd.DataFrame:
+def summary(tallies: NDArray[Any], regions: list[str] | None, kinds: list[str]) -> pd.DataFrame:
     mean_ns, max_ns = tallies["mean_ns"], tallies["max_ns"]
     figures = {
         "sum_ns": _exact_sums(tallies),
@@ -107,7 +107,7 @@ def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool])
         "load_balance": np.divide(mean_ns, max_ns, out=np.ones_like(mean_ns), where=max_ns != 0),
     }
     if regions is not None:
-        figures["kind"] = pd.Categorical.from_codes(np.array(waits, np.int8)[tallies["column"]], ["work", "wait"])
+        figures["kind"] = pd.Categorical(kinds, ["work", "wait", "undecided"])[tallies["column"]]
     return pd.DataFrame(_where(tallies, regions) | figures, copy=False)
 
 

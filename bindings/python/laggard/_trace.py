@@ -255,8 +255,8 @@ class Trace:
         snapshot = self._snapshot
         answer = snapshot.ask("total_tallies" if total else "tallies", _select(snapshot, steps, None, regions, group))
         tallies = np.frombuffer(answer, TALLY)
-        waits = [region["kind"] == "wait" for region in snapshot.info["regions"]]
-        return _frames.summary(tallies, None if total else snapshot.regions, waits)
+        kinds = [region["kind"] for region in snapshot.info["regions"]]
+        return _frames.summary(tallies, None if total else snapshot.regions, kinds)
 
     def count_values(
         self, steps: Steps = None, ranks: Ranks = None, counts: Counts = None, *, group: Group = None

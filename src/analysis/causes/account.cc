@@ -13,7 +13,7 @@ constexpr std::array kFigures = {
     &Account::communication_ns, &Account::held_ns,      &Account::untimed_ns,
     &Account::finished_ns,      &Account::doubtful_ns,  &Account::unlisted_ns,
     &Account::harmless_ns,      &Account::hidden_ns,    &Account::hung_ns,
-    &Account::uneven_ns,        &Account::dead_ns};
+    &Account::uneven_ns,        &Account::dead_ns,      &Account::undecided_ns};
 
 // By how much the rank that recorded least of a step was longer outside any region than the mean.
 double untimed_lead_ns(const Replay& replay, size_t plane) {
@@ -89,8 +89,15 @@ Account take_account(const query::Trace& trace, const Series& series, size_t ran
     return ns;
   };
   const double work_ns = over_all([](const Moment& of) { return of.work.mean_ns; });
-  const double waited_ns = over_all([](const Moment& of) { return of.recorded_ns; }) - work_ns;
-  Account account = {.work_ns = take(work_ns)};
+  double undecided_ns = 0;
+  for (const size_t column : trace.columns_of_kind(RegionKind::kWait)) {
+    if (!trace.regions()[column].is_undecided()) continue;
+    for (const size_t i : indexes(series.moments.size()))
+      undecided_ns += series.load_of(i, column).mean_ns * series.moments[i].running_ranks / ranks;
+  }
+  const double waited_ns =
+      over_all([](const Moment& of) { return of.recorded_ns; }) - work_ns - undecided_ns;
+  Account account = {.work_ns = take(work_ns), .undecided_ns = take(undecided_ns)};
   account.finished_ns = take(sum_of(series.moments, [&](const Moment& of) {
     return of.wall_ns * (1 - static_cast<double>(of.running_ranks) / ranks);
   }));

@@ -6,7 +6,7 @@
 
 namespace laggard::analysis {
 
-// The nine times add up to the wall time.
+// The ten times add up to the wall time.
 struct Account {
   double work_ns = 0;
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
@@ -14,6 +14,7 @@ struct Account {
   double communication_ns = 0;  // The rest of the waiting.
   double held_ns = 0;           // Waiting for a process that could not run.
   double hung_ns = 0;           // Waiting while the whole run stood still.
+  double undecided_ns = 0;      // Work or waiting: the tracer could not tell.
   double untimed_ns = 0;        // In no region.
   double dead_ns = 0;           // After a process had died.
   double finished_ns = 0;       // After a process's own end.

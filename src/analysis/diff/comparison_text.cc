@@ -98,7 +98,7 @@ Section region_section(const Comparison& comparison, size_t rows) {
     const std::string inside =
         change.included.empty() ? "" : fmt::format(" and {} inside", change.included.size());
     std::vector<std::string> row = {printable(change.region.name) + inside,
-                                    std::string(query::kind_name(change.region.kind))};
+                                    std::string(query::kind_name(change.region))};
     for (size_t side = 0; side < 2; ++side)
       row.push_back(change.step_loads[side] ? duration_text(change.total_ns[side]) : "-");
     row.push_back(difference_text(change.total_ns));
@@ -179,7 +179,7 @@ Json region_json(const RegionChange& change) {
     return change.region.kind == RegionKind::kWork ? load.max_ns : load.mean_ns;
   };
   Json json = {{"name", valid_utf8(change.region.name)},
-               {"kind", query::kind_name(change.region.kind)},
+               {"kind", query::kind_name(change.region)},
                {"total_change_ns", change.change_ns()},
                {"change_ns", step_ns(1) - step_ns(0)},
                {"includes", Json::array()},

@@ -114,8 +114,10 @@ std::string waiting_text(const Report& report) {
   const auto mean_ns = [&](size_t column) {
     return means_ns[column] + hung_ns[column] / report.clock_share;
   };
-  auto waits = filtered(indexes(series.regions.size()),
-                        [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });
+  auto waits = filtered(indexes(series.regions.size()), [&](size_t of) {
+    return is_wait(report.trace, of) && !report.trace.regions()[of].is_undecided() &&
+           mean_ns(of) > 0;
+  });
   std::ranges::stable_sort(waits, std::greater{}, mean_ns);
   std::vector<std::string> places;
   for (const size_t column : first_of(waits, kMostListed)) {
@@ -160,9 +162,10 @@ std::vector<AccountPart> parts_of(const Report& report) {
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
   // Without a clock, that comes from the longest rank's decoded sum.
   const bool decoded = report.series.longest_over_mean > 1;
-  return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
+  return {{"work", "work", of.work_ns, of.work_ns, of.work_ns + of.undecided_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns,
-           std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns, true},
+           std::max(of.imbalance_ns - of.harmless_ns, 0.0),
+           of.imbalance_ns + of.unlisted_ns + of.undecided_ns, true},
           {"turns",
            stages_of(report) > 1 ? "waiting for pipelines to fill and drain"
                                  : "waiting as they take turns",
@@ -173,7 +176,10 @@ std::vector<AccountPart> parts_of(const Report& report) {
            : of.untimed_ns > of.doubtful_ns / 2 && report.series.has_waits
                ? "communication or waiting for code that is not timed"
                : "communication or other waiting",
-           of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns, true},
+           of.communication_ns, of.communication_ns - of.doubtful_ns,
+           of.communication_ns + of.undecided_ns, true},
+          {"undecided", "work or waiting that the tracer could not tell apart", of.undecided_ns,
+           of.undecided_ns, of.undecided_ns},
           {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns,
            true},
           {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},

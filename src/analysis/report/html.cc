@@ -24,7 +24,7 @@ constexpr std::string_view kHead = R"(<!doctype html>
   :root { --ink: #e4e8ee; --soft: #9aa5b4; --rule: #38414e; --page: #14181e; }
 }
 .work, .mean { color: #2b86c5; } .imbalance, .worst { color: #e69f00; } .turns { color: #cc79a7; }
-.communication { color: #009e73; } .held, .hung, .dead { color: #d55e00; } .untimed, .finished, .gap { color: #8a94a3; }
+.communication { color: #009e73; } .held, .hung, .dead { color: #d55e00; } .undecided, .untimed, .finished, .gap { color: #8a94a3; }
 body { max-width: 60rem; margin: 2rem auto; padding: 0 1rem; font: 16px/1.5 system-ui, sans-serif;
        color: var(--ink); background: var(--page); overflow-wrap: anywhere; }
 h1 { font-size: 1.4rem; } h2 { font-size: 1.1rem; margin: 2rem 0 .5rem; }

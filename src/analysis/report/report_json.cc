@@ -203,7 +203,7 @@ void add_tables(const Report& report, Json& json) {
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {
     return Json{{"name", region_name(trace, of.column)},
                 {"parent", region_name(trace, trace.parent_of(of.column))},
-                {"kind", query::kind_name(trace.regions()[of.column].kind)},
+                {"kind", query::kind_name(trace.regions()[of.column])},
                 {"mean_ns", std::round(report.series.regions[of.column].mean_ns)},
                 {"inclusive_ns", std::round(of.inclusive_ns)}};
   });

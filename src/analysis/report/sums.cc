@@ -70,8 +70,8 @@ ImbalanceCost imbalance_cost(const Report& report) {
   const Account& account = report.account;
   const Series& series = report.series;
   const double notable_ns = kLeastSaving * series.wall_ns;
-  const double seen_ns =
-      account.imbalance_ns + account.turns_ns + account.hidden_ns + account.finished_ns;
+  const double seen_ns = account.imbalance_ns + account.turns_ns + account.hidden_ns +
+                         account.finished_ns + account.undecided_ns;
   const bool is_range =
       series.is_unlisted() || account.harmless_ns > notable_ns ||
       account.uneven_ns > seen_ns + notable_ns ||
@@ -93,6 +93,7 @@ ImbalanceCost imbalance_cost(const Report& report) {
        {std::pair(account.turns_ns,
                   stages_of(report) > 1 ? "the filling and draining" : "the turns"),
         {account.hidden_ns, "the waiting inside work"},
+        {account.undecided_ns, "the undecided time"},
         {account.finished_ns, "the time after processes had finished"}}) {
     if (2 * ns <= notable_ns) continue;
     cost.most_ns += ns;

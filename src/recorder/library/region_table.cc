@@ -40,7 +40,8 @@ LAGGARD_NAMES uint32_t hash_of_name(std::string_view name) {
 LAGGARD_NAMES int RegionTable::find_or_add(const char* name, int kind, uint32_t most) {
   if (const int known = find(name, /*is_count=*/false); known >= 0) return known;
   const std::string_view text = checked(name);
-  if (text.empty() || (kind != LAGGARD_WORK && kind != LAGGARD_WAIT)) return LAGGARD_INVALID;
+  if (text.empty() || (kind != LAGGARD_WORK && kind != LAGGARD_WAIT && kind != LAGGARD_UNDECIDED))
+    return LAGGARD_INVALID;
   return size() - counts_ < most ? append(text, static_cast<RegionKind>(kind)) : LAGGARD_FULL;
 }
 

@@ -11,7 +11,7 @@ class Laggard(CMakePackage):
     license("MIT")
 
     # Built from a checkout, with `spack dev-build` or `spack develop`.
-    version("1.4.1")
+    version("1.5.0")
 
     variant("fortran", default=True, description="Build the Fortran module")
 
