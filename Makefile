@@ -87,10 +87,9 @@ build-aarch64:
 	packages/install build portable
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
 
-# clang-tidy cannot read g++'s precompiled headers.
 tidy-folder:
 	packages/install build test lint
-	$(call compile,build-lint,-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON,messages)
+	$(call compile,build-lint,,messages)
 
 clean:
 	rm -rf build build-*

@@ -2,17 +2,17 @@
 
 import re
 import subprocess
-import tomllib
 from pathlib import Path
 
-from kinds import CORES, FOLDER, SANITIZED_CORES, SOURCE, Job, Kind
+from kinds import CORES, SOURCE, Job, Kind
 
 PYTHON = "/usr/bin/python3"
 WRAPPERS = "bindings/mpi/wrappers.cc"
 WRAPPER_SHARDS = 16
 # A suite's worker keeps about half a core busy, and two suites run side by side beside the sleepers.
 WORKERS = max(2, len(CORES) // 4)
-PARTS: dict[str, dict[str, list[str]]] = tomllib.loads((SOURCE / ".ci" / "parts.toml").read_text())
+# A sanitized program is several times slower and has the same deadlines, so a worker gets a core and a half.
+SANITIZED_WORKERS = max(2, len(CORES) * 2 // 3)
 PRODUCT, SANITIZED = "build/product", "build/sanitized"
 
 
@@ -21,29 +21,34 @@ def lines_of(*command: str) -> list[str]:
 
 
 def builds() -> list[Job]:
+    def build(name: str, *command: str, kind: Kind = Kind.BUILD, needs: tuple[str, ...] = ()) -> Job:
+        launchers = [f"CMAKE_{language}_COMPILER_LAUNCHER={SOURCE}/.ci/cached" for language in ("C", "CXX")]
+        return Job(name, kind, ["env", *launchers, *command], list(needs))
+
     return [
-        Job(PRODUCT, Kind.FIRST, ["make", "build-tests"]),
-        Job(SANITIZED, Kind.FIRST, ["make", "build-sanitized"]),
-        Job("build/conda", Kind.FIRST, ["make", "conda-packages"]),
-        Job("build/lint", Kind.FIRST, ["make", "tidy-folder"]),
-        Job("build/tarball", Kind.FIRST, ["make", "build-portable"], needs=["build/conda"]),
-        Job("build/aarch64", Kind.FIRST, ["make", "build-aarch64"]),
-        *(Job(f"build/release-{release}", Kind.FIRST, ["tests/releases.sh", release])
+        build(PRODUCT, "make", "build-tests"),
+        build(SANITIZED, "make", "build-sanitized"),
+        build("build/conda", "make", "conda-packages", kind=Kind.FILLER),
+        build("build/lint", "make", "tidy-folder", kind=Kind.FILLER),
+        build("build/tarball", "make", "build-portable", needs=("build/conda",)),
+        build("build/aarch64", "make", "build-aarch64"),
+        *(build(f"build/release-{release}", "tests/releases.sh", release)
           for release in lines_of("tests/releases.sh", "--list")),
+        # Nearly all of its time goes into four builds. Their tests time nothing, and run every time.
+        build("golden", "make", "golden"),
     ]
 
 
 def suites() -> list[Job]:
     def suite(target: str, folder: str, needs: list[str], kind: Kind = Kind.SUITE) -> Job:
-        jobs = len(SANITIZED_CORES) if kind is Kind.SANITIZED else WORKERS
-        return Job(target, kind, ["make", target, f"JOBS={jobs}", f"WORKERS={WORKERS}"], needs,
+        jobs, workers = (len(CORES), SANITIZED_WORKERS) if kind is Kind.SANITIZED else (WORKERS, WORKERS)
+        return Job(target, kind, ["make", target, f"JOBS={jobs}", f"WORKERS={workers}"], needs,
                    results=SOURCE / folder / "results")
 
     return [
         suite("test", "build", [PRODUCT]),
         suite("sanitize", "build-sanitize", [SANITIZED], Kind.SANITIZED),
         suite("portable", "build-tarball", [PRODUCT, "build/tarball", "build/aarch64"]),
-        Job("golden", Kind.BUILD, ["make", "golden"]),
     ]
 
 
@@ -77,18 +82,3 @@ def bug_scripts(as_controls: bool) -> list[Job]:
 
 def all_jobs(as_controls: bool) -> list[Job]:
     return [*builds(), *suites(), *linters(), *fault_scenarios(), *bug_scripts(as_controls)]
-
-
-def suites_of_part(part: str) -> list[Job]:
-    """What `make test` has of it."""
-    def suite(name: str, command: list[str], junit_option: str) -> Job:
-        results = FOLDER / "results" / part / name
-        return Job(f"{part}/{name}", Kind.SUITE, [*command, junit_option, f"{results}/tests.xml"], [PRODUCT],
-                   results=results)
-
-    jobs = [suite(folder, ["ctest", "--test-dir", f"build/{folder}", f"-j{WORKERS}", "--output-on-failure"],
-                  "--output-junit") for folder in PARTS[part].get("units", []) if (SOURCE / folder).exists()]
-    if files := [str(path) for pattern in PARTS[part].get("files", []) for path in (SOURCE / "tests").glob(pattern)]:
-        jobs.append(suite("pytest", [PYTHON, "-m", "pytest", "-q", "--dist=loadgroup", f"-n{WORKERS}", *files],
-                          "--junitxml"))
-    return jobs

@@ -7,27 +7,24 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parent.parent
 FOLDER = SOURCE / "build-ci"
-# This file appears when no test is left, so that computation may take all cores.
-TESTS_ARE_OVER = FOLDER / "tests-are-over"
 CORES = sorted(os.sched_getaffinity(0))
-SANITIZED_CORES = CORES[:max(2, len(CORES) * 3 // 8)]
-LINTERS_CORES = CORES[len(SANITIZED_CORES):] or CORES
 # The timed scripts are written for two ranks with a core each, and one more core for the tracer.
 CORES_OF_A_LANE = 3
 
 
 class Kind(enum.Enum):
-    FIRST = "first"          # A build that tests need. It has all cores.
+    BUILD = "build"          # Computation with many processes, on all cores and at idle priority.
+    FILLER = "filler"        # The same, with one process.
     TIMED = "timed"          # It times real programs, and has a lane of cores to itself.
     SLEEPER = "sleeper"      # It mostly waits, and shares the other cores with as many as its load allows.
     SUITE = "suite"          # A runner with workers of its own, on the shared cores.
-    SANITIZED = "sanitized"  # A suite whose programs are several times slower. It has cores of its own.
-    BUILD = "build"          # Computation with many processes, on the cores that the sanitized suite leaves.
-    FILLER = "filler"        # The same, with one process.
+    SANITIZED = "sanitized"  # A suite whose programs are several times slower. It has the machine to itself.
 
 
+COMPUTATION = (Kind.BUILD, Kind.FILLER)
 # A stage begins when the one before it has ended. So tests meet the same load, whether or not there was much to build.
-STAGES = [(Kind.FIRST,), (Kind.TIMED, Kind.SLEEPER, Kind.SUITE), (Kind.SANITIZED, Kind.BUILD, Kind.FILLER)]
+STAGES = {"builds and linters": COMPUTATION, "tests": (Kind.TIMED, Kind.SLEEPER, Kind.SUITE),
+          "sanitized tests": (Kind.SANITIZED,)}
 
 
 @dataclass
@@ -36,7 +33,7 @@ class Job:
     kind: Kind
     command: list[str]
     needs: list[str] = field(default_factory=list)  # Jobs that must pass first.
-    after: list[str] = field(default_factory=list)  # Jobs that must end first, if they run at all.
+    after: list[str] = field(default_factory=list)  # Jobs that must end first.
     results: Path | None = None  # A folder where the command leaves its own tests' results, as JUnit files.
 
 
@@ -44,8 +41,17 @@ def log_of(name: str) -> Path:
     return FOLDER / "logs" / f"{name}.log"
 
 
-def processor_time_of(name: str) -> Path:
-    return log_of(name).with_suffix(".cpu")
+@dataclass
+class Receipt:
+    """What a job leaves beside its log when it ends. So an interrupted run still knows all that it has measured."""
+    passed: bool
+    began: float
+    ended: float
+    processor_seconds: float
+
+
+def receipt_of(name: str) -> Path:
+    return FOLDER / "logs" / f"{name}.json"
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,6 @@ string(COMPARE NOTEQUAL "${LAGGARD_SANITIZE}" "" sanitized)
 set_source_files_properties(run.cc PROPERTIES COMPILE_DEFINITIONS
   "LAGGARD_LIBRARIES=\"${libraries}\";LAGGARD_SANITIZED=${sanitized}")
 add_dependencies(laggard laggard_mpi signal-witness)
-target_precompile_headers(laggard PRIVATE <CLI/CLI.hpp> <nlohmann/json.hpp>)
 target_link_libraries(laggard PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json spdlog::spdlog)
 foreach(component format paths net store tree agent query analysis view simulate salvage launch)
   target_link_libraries(laggard PRIVATE laggard_${component})
