@@ -123,6 +123,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [reader-design](reader-design.md): Readers decode on demand.
 - [damaged-files](damaged-files.md): What a damaged file still gives.
 - [export-order](export-order.md): Exports turn tile order into step order.
+- [csv-meaning-is-given](csv-meaning-is-given.md): What a CSV file neither says nor proves, a flag must.
 - [csv-input](csv-input.md): CSV files are read with little guessing.
 - [interfaces](interfaces.md): The slowest commands, and their cures.
 - [diagnosis](diagnosis.md): The first search for causes.

@@ -74,6 +74,15 @@ def test_a_golden_trace_reads_as_it_always_has(laggard, name):
     assert digests_of(laggard, GOLDEN / name) == DIGESTS[name]
 
 
+def without_times(text):
+    """Since release 1.5, a CSV export whose ticks differ in length always has the columns of `--times`."""
+    lines = [line.split(",") for line in text.split("\n")]
+    if "wall_ns" not in lines[0]:
+        return text
+    first = lines[0].index("cut")
+    return "\n".join(",".join(cells[:first] + cells[first + 3:]) for cells in lines)
+
+
 def processes_of(laggard, trace):
     """What release 1.3 said of who ran, and what rests on that. Later releases may add keys."""
     def read(*words):
@@ -93,7 +102,7 @@ def processes_of(laggard, trace):
         "departures": [[left.get(key) for key in ("ranks", "step", "how", "earliest_step")]
                        for left in info["departures"]],
         "whereabouts": [[some[key] for key in ("ranks", "state", "region")] for some in info["whereabouts"]],
-        "csv": digest(read("export", "--format", "csv")),
+        "csv": digest(without_times(read("export", "--format", "csv"))),
     }
 
 

@@ -1,6 +1,7 @@
 """replay: arrays go through the whole pipeline, and come back within the bounds."""
 
 import csv
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -234,6 +235,16 @@ def test_undecided_time_is_neither_work_nor_waiting_and_stays_so_in_an_export(la
         assert [region["kind"] for region in laggard.json("info", trace)[0]["regions"]] == ["work", "undecided", "wait"]
     assert {line["sum_ns"] for line in laggard.json("slowest", "t.lag", "--total")} == {4 * 60_000_000}
     parts = {of["part"]: (of["ns"], of["most_ns"]) for of in laggard.json("report", "t.lag")[0]["account"]}
-    assert parts["undecided"][0] == 800_000_000
-    assert parts["work"] == (2_400_000_000, 3_200_000_000)
-    assert parts["communication"] == (1_200_000_000, 2_000_000_000)
+    assert parts["undecided"][0] == pytest.approx(0.8e9, rel=1e-3)
+    assert parts["work"] == pytest.approx((2.4e9, 3.2e9), rel=1e-3)
+    assert parts["communication"] == pytest.approx((1.2e9, 2e9), rel=1e-3)
+
+
+def test_a_steady_run_whose_ticks_grew_replays_with_all_its_time_and_no_slowdown(laggard, tmp_path):
+    trace = Path(__file__).parent / "traces/golden/ticks-ends-3.lag"
+    assert len({window["wall_ns"] for window in laggard.json("windows", trace)[1:-1] if "wall_ns" in window}) > 1
+    laggard("export", trace, "--ranks", "0-1", "--out", "t.csv")
+    laggard("replay", "t.csv", "--out", "t.lag")
+    assert "slowdown" not in [finding["kind"] for finding in laggard.json("report", "t.lag")[0]["findings"]]
+    rows = csv.DictReader((tmp_path / "t.csv").read_text().splitlines())
+    assert sum(line["sum_ns"] for line in laggard.json("slowest", "t.lag")) == sum(int(row["ns"] or 0) for row in rows)

@@ -11,3 +11,5 @@
 and that would turn away every block-structured mesh.
 
 **Test** `tests/bugs/import/calls_that_repeat_one_count_are_added_up.py`.
+
+**Later** Both are now refused until `--repeated-counts` says which they are. See [the rule](../csv-meaning-is-given.md).

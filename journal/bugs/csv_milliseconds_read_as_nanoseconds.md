@@ -12,3 +12,5 @@ today, among them a user's own example, which has a bare `duration` column. But 
 milliseconds are commoner. Steps of under 10 ms, and totals without steps, still look like seconds.
 
 **Test.** `tests/bugs/import/csv_milliseconds_read_as_nanoseconds.py`, and `Csv.SecondsAreNotAssumedOfLongSteps`.
+
+**Later** No unit is assumed any more. See [the rule](../csv-meaning-is-given.md).

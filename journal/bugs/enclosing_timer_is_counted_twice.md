@@ -13,3 +13,5 @@ The first rule that we tried, a steady ratio, missed all 20 files whose ranks ha
 **Left** A timer whose own time varies over half as much as its largest part, or that encloses only one other, has the numbers of a separate timer that follows the same load.
 
 **Test** `tests/bugs/import/enclosing_timer_is_counted_twice.py`.
+
+**Later** Columns of timers must now be listed or add up to their total, so this is left only for files with a `region` column. See [the rule](../csv-meaning-is-given.md).

@@ -10,3 +10,5 @@
 An array without waits cannot tell the two apart, and its ranks all run to the end.
 
 **Test** `tests/bugs/import/exported_array_forgets_finished_ranks.py`.
+
+**Later** `replay` says so of an array without waits. See [the rule](../csv-meaning-is-given.md).

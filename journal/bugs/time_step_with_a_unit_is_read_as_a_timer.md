@@ -9,3 +9,5 @@
 **Fix** A unit no longer excuses a column that is named like a time step. Doubting every column that changes alike on all ranks was tried, but that refuses timers which a program has reduced over its ranks, and which earlier releases took. So a time step of another name still passes.
 
 **Test** `tests/bugs/import/time_step_with_a_unit_is_read_as_a_timer.py`.
+
+**Later** No name makes a column a timer any more. See [the rule](../csv-meaning-is-given.md).

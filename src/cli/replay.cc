@@ -47,6 +47,11 @@ void define(CLI::App& app, Flags& flags) {
   add_value(app, "--times", "KIND", flags.options.times,
             "Whether a CSV file has each step's own times, or running totals")
       ->check(CLI::IsMember({"own", "running"}));
+  add_value(app, "--total", "NAME", flags.options.total,
+            "The CSV column or region that holds all the others; what they leave of it is kept");
+  add_value(app, "--repeated-counts", "HOW", flags.options.repeated_counts,
+            "Whether rows that repeat a count give the rank's number, or each a block's")
+      ->check(CLI::IsMember({"once", "add"}));
   app.add_flag("--no-totals", flags.options.no_totals,
                "Keep the rows of a CSV file that look like totals of the others");
   add_value(app, "--counts", "NAME=FILE", flags.options.counts,

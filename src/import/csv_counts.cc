@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "import/csv_names.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -33,55 +32,36 @@ auto first_dispute(const std::vector<CsvTiming>& rows) {
   });
 }
 
-// Whether the ranks differ only in how often they have one and the same number, as blocks do.
-bool may_be_equal_blocks(const std::vector<CsvTiming>& rows) {
-  const auto differ = [](const CsvTiming& a, const CsvTiming& b) {
-    return a.label == b.label && a.ns != b.ns;
-  };
-  const std::vector<CsvTiming> sums = added_up(rows, place_of);
-  return std::ranges::adjacent_find(rows, differ) == rows.end() &&
-         std::ranges::adjacent_find(sums, differ) != sums.end();
-}
-
-// A rank keeps its blocks for some steps, while a solver needs other numbers of calls all the time.
-bool mostly_changes(std::vector<CsvTiming> sums) {
-  std::ranges::stable_sort(sums, {}, [](const CsvTiming& of) { return +of.rank; });
-  int64_t more_changes = 0;
-  for (size_t i = 1; i < sums.size(); ++i) {
-    if (sums[i].rank == sums[i - 1].rank) more_changes += sums[i].ns != sums[i - 1].ns ? 2 : -1;
-  }
-  return more_changes > 0;
-}
-
 // Rows of blocks add up where their times do, and each region repeats that sum. Rows of calls all
-// repeat their rank's number.
-void join_column(CsvCount& count, const CsvHeader& header, const ReplayOptions& options) {
+// repeat their rank's number. Only numbers that differ prove the first, and nothing the second.
+void join_column(CsvCount& count, const ReplayOptions& options) {
   std::vector<CsvTiming>& rows = count.rows;
   std::ranges::stable_sort(rows, {}, place_of);
   std::vector<CsvTiming> sums = added_up(
       rows, [](const CsvTiming& of) { return std::pair(place_of(of), uint64_t{of.region}); });
   const bool differ = first_dispute(rows) != rows.end();
-  const bool are_blocks = differ || may_be_equal_blocks(rows);
-  const bool names_blocks = std::ranges::any_of(header.cells, [](const std::string& cell) {
-    return is_among(cell, {"block", "block id", "box", "patch", "grid", "tile"});
-  });
-  if (are_blocks && !differ && !names_blocks && mostly_changes(added_up(rows, place_of))) {
+  const bool are_blocks =
+      options.repeated_counts.empty() ? differ : options.repeated_counts == "add";
+  if (options.repeated_counts.empty() && !differ && sums.size() < rows.size()) {
     throw Error(
-        "the rows that repeat one number under '{}' may be mesh blocks or calls; add a column "
-        "'block' if they are blocks, or else give the rank's number in one row only",
+        "rows of one step, rank and region repeat a number under '{}'; give --repeated-counts once "
+        "if it is the rank's number, as with calls, or --repeated-counts add if each is a block's",
         printable(count.name));
   }
-  if (const auto dispute = first_dispute(sums); are_blocks && dispute != sums.end()) {
+  const std::vector<CsvTiming>& agreeing = are_blocks ? sums : rows;
+  if (const auto dispute = first_dispute(agreeing); dispute != agreeing.end()) {
     throw Error(
-        "lines {} and {} have the same step and rank, but their regions have different numbers "
-        "under '{}'; leave it empty in the rows of all but one region",
-        +dispute[0].line, +dispute[1].line, printable(count.name));
+        "lines {} and {} have the same step and rank, but {} different numbers under '{}'; leave "
+        "it "
+        "empty in the rows of all but one region",
+        +dispute[0].line, +dispute[1].line, are_blocks ? "their regions have" : "have",
+        printable(count.name));
   }
-  if (sums.size() < rows.size()) {
+  if (options.repeated_counts.empty() && sums.size() < rows.size()) {
     options.tell(fmt::format(
-        "{} '{}' in the rows whose times are added up; if that is wrong, give the rank's number in "
-        "one row and leave the others empty",
-        are_blocks ? "adding up" : "counting only once the repeated", printable(count.name)));
+        "adding up '{}' in the rows whose times are added up; if that is wrong, give the rank's "
+        "number in one row and leave the others empty",
+        printable(count.name)));
   }
   if (are_blocks) rows = std::move(sums);
   const auto repeats = [](const auto& a, const auto& b) { return place_of(a) == place_of(b); };
@@ -115,7 +95,7 @@ std::vector<CsvCount> take_counts(CsvTable& table, const ReplayOptions& options)
   }
   table.timings.resize(kept);
   for (size_t place = 0; CsvCount & count : counts) {
-    if (place++ < table.header.count_places.size()) join_column(count, table.header, options);
+    if (place++ < table.header.count_places.size()) join_column(count, options);
     count.rows = added_up(std::move(count.rows), place_of);
     for (const CsvTiming& row : count.rows) {
       if (row.ns <= kMaxStepNs) continue;

@@ -187,9 +187,12 @@ void find_exported_columns(CsvHeader& header) {
   header.gap = called("gap");
   if (header.places[kStep] && called("firststep") == header.places[kStep])
     header.steps = called("steps");
-  if (header.exported()) header.finished = called("finished");
-  if (header.exported()) header.died = called("died");
-  if (header.exported()) header.ran_steps = called("ransteps");
+  if (!header.exported()) return;
+  header.finished = called("finished");
+  header.died = called("died");
+  header.ran_steps = called("ransteps");
+  header.cut = called("cut");
+  header.wall = called("wallns");
 }
 
 // A second name of a role is spare too, but pandas' nameless index is not.
@@ -236,7 +239,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
   }
   const auto is_timer = [&](Role role, size_t place) {
     return header.has_timer_columns() && !choices[role] && options.timer_columns.empty() &&
-           holds_times(text, header, place);
+           may_hold_times(text, header, place);
   };
   for (const Role role : {kHost, kThread}) {
     if (std::optional<size_t>& place = header.places[role]; place && is_timer(role, *place))
@@ -255,7 +258,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
           "and --timer-columns reads a column for each timer",
           header.line);
     header.text_places = find_text_places(text, header);
-    header.times = find_timers(text, header, options);
+    find_timers(text, options, header);
     return header;
   }
   header.times = {{*header.places[kTime], choose_unit(header, options)}};

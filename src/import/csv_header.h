@@ -40,8 +40,11 @@ struct CsvHeader {
   std::optional<size_t> finished;   // And whether its rank had finished.
   std::optional<size_t> died;       // Or died.
   std::optional<size_t> ran_steps;  // Or ended after so many of those steps.
+  std::optional<size_t> cut;        // What cut the window, and how long it took.
+  std::optional<size_t> wall;
 
   std::vector<CsvColumnOfTimes> times;  // That of the role kTime, or else one for each timer.
+  bool ends_with_total = false;         // The last of those holds all the others.
 
   bool exported() const { return steps.has_value(); }
   bool has_timer_columns() const { return !places[kRegion]; }

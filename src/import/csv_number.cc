@@ -50,17 +50,15 @@ void move_whole_part(std::string_view& text, char decimal_mark, std::string& pla
 }
 
 // Fortran writes a D where others write an E.
-bool move_exponent(std::string_view& text, std::string& plain) {
-  if (text.empty() || std::string_view("eEdD").find(text[0]) == std::string_view::npos)
-    return false;
+void move_exponent(std::string_view& text, std::string& plain) {
+  if (text.empty() || std::string_view("eEdD").find(text[0]) == std::string_view::npos) return;
   std::string_view rest = text.substr(1);
   const bool negative = skip(rest, "-");
   if (!negative) skip(rest, "+");
-  if (count_digits(rest) == 0) return false;
+  if (count_digits(rest) == 0) return;
   plain += negative ? "e-" : "e";
   move_digits(rest, plain);
   text = rest;
-  return true;
 }
 
 }  // namespace
@@ -70,12 +68,11 @@ std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_ma
   std::string plain = skip(cell, "-") || skip(cell, "\u2212") ? "-" : "";
   if (plain.empty()) skip(cell, "+");
   move_whole_part(cell, decimal_mark, plain);
-  const bool has_mark = skip(cell, {&decimal_mark, 1});
-  if (has_mark) move_digits(cell, plain += '.');
-  const bool has_exponent = move_exponent(cell, plain);
+  if (skip(cell, {&decimal_mark, 1})) move_digits(cell, plain += '.');
+  move_exponent(cell, plain);
   skip_space(cell);
 
-  CsvNumber number = {.spelled_whole = !has_mark && !has_exponent, .unit = cell};
+  CsvNumber number = {.unit = cell};
   const char* end = plain.data() + plain.size();
   const auto [stop, error] = std::from_chars(plain.data(), end, number.value);
   if (error != std::errc{} || stop != end) return std::nullopt;

@@ -9,8 +9,7 @@ namespace laggard::importer {
 
 struct CsvNumber {
   double value = 0;
-  bool spelled_whole = false;  // It has no decimal mark and no exponent.
-  std::string_view unit;       // Whatever follows it, such as "ms".
+  std::string_view unit;  // Whatever follows it, such as "ms".
 };
 
 // Nearly every cell is just digits, and few enough for a double. Empty for any other.

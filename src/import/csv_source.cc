@@ -8,6 +8,7 @@
 #include "import/csv_counts.h"
 #include "import/csv_restarts.h"
 #include "import/csv_table.h"
+#include "import/csv_ticks.h"
 #include "import/csv_totals.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -17,9 +18,6 @@ namespace laggard::importer {
 namespace {
 
 constexpr size_t kRanksShown = 4;
-constexpr size_t kTimersShown = 20;
-// Steps of more seconds than this are rarer than those of as many milliseconds.
-constexpr double kLongestBareStep = 10;
 constexpr size_t kMostNamed = kMaxRegions - 2;  // Beside the two that others are folded into.
 
 int64_t label_of(const CsvTiming& timing) { return timing.label; }
@@ -31,13 +29,6 @@ auto place_of(const CsvTiming& timing) {
 
 void tell_of_reading(const CsvTable& table, const ReplayOptions& options) {
   const CsvHeader& header = table.header;
-  if (header.has_timer_columns() && options.timer_columns.empty()) {
-    const auto name_of = [](const Region& region) { return printable(region.name); };
-    options.tell(
-        fmt::format("reading {} as timers: {}{}", count_text(table.regions.size(), "column"),
-                    fmt::join(mapped(first_of(table.regions, kTimersShown), name_of), ", "),
-                    table.regions.size() > kTimersShown ? ", ..." : ""));
-  }
   if (!header.places[kStep] && !header.is_chosen[kStep])
     options.tell("no column is named step, so the times are totals and the trace has one step");
   if (table.epochs_counted_on > 0) {
@@ -45,26 +36,6 @@ void tell_of_reading(const CsvTable& table, const ReplayOptions& options) {
         "the steps start again with the column '{}', so they count on through its {} values",
         printable(header.cells[*header.places[kEpoch]]), table.epochs_counted_on));
   }
-  if (!table.assumed_unit.empty()) {
-    options.tell(
-        fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
-  }
-}
-
-void check_may_be_seconds(const CsvHeader& header, std::span<const CsvTiming> timings) {
-  double ns = 0;
-  std::set<int64_t> steps;
-  for (const CsvTiming& timing : timings) {
-    if (timing.rank != timings[0].rank) continue;
-    ns += timing.ns;
-    steps.insert(label_of(timing));
-  }
-  const double seconds = ns / 1e9 / static_cast<double>(steps.size());
-  if (steps.empty() || seconds <= kLongestBareStep) return;
-  throw Error(
-      "line {}: the times under '{}' have no unit, and a step of {:.4g} may as well be "
-      "milliseconds as seconds; give --time-unit",
-      header.line, printable(header.cells[header.times[0].place]), seconds);
 }
 
 // Two rows of one step, rank and region are calls, unless something else may tell them apart.
@@ -130,8 +101,6 @@ class CsvSource final : public Source {
     tell_of_reading(table, options);
     add_up_calls(text, table, options);
     remove_totals(table, options, regions_, timings_);
-    if (!table.assumed_unit.empty() && table.header.places[kStep])
-      check_may_be_seconds(table.header, timings_);
     if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);
@@ -381,6 +350,7 @@ std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& opt
   if (!options.region_names.empty())
     throw Error("a CSV file names its regions: leave out --region-names");
   CsvTable table = read_csv_table(text, options);
+  even_out_ticks(table, options);
   std::vector<CsvCount> counts = take_counts(table, options);
   auto source = std::make_unique<CsvSource>(text, std::move(table), options);
   for (CsvCount& count : counts) source->counts.push_back(to_source(std::move(count), *source));

@@ -49,14 +49,16 @@ std::vector<int64_t> all_counts(const Source& source) {
 }
 
 TEST(Csv, CountsComeFromColumnsOrFromRowsOfThatKind) {
-  const ReplayOptions column = {.count_columns = {"cells"}};
+  const ReplayOptions column = {.time_unit = "s", .count_columns = {"cells"}};
+  ReplayOptions of_timers = column;
+  of_timers.timer_columns = {"a", "b"};
   for (const auto& source :
-       {open_csv("step,rank,cells,a,b\n5,4,70,.5,0\n5,8,,0,0\n6,8,90,0,.5\n", column),
+       {open_csv("step,rank,cells,a,b\n5,4,70,.5,0\n5,8,,0,0\n6,8,90,0,.5\n", of_timers),
         open_csv("epoch,step,rank,region,time,cells\n0,0,4,a,.5,70\n0,0,4,b,0,70\n1,0,8,b,.5,90\n",
                  column),
         open_csv("step,rank,region,kind,value\n5,4,cells,count,30\n5,4,a,,.5\n6,8,b,,.5\n"
                  "6,8,cells,count,90\n5,4,cells,count,40\n",
-                 {})}) {
+                 {.time_unit = "s"})}) {
     EXPECT_THAT(source->regions(), ElementsAre(Region{"a"}, Region{"b"}));
     EXPECT_THAT(all_values(*source), ElementsAre(5e8, 0, 0, 0, 0, 0, 0, 5e8));
     EXPECT_THAT(all_counts(*source), ElementsAre(70, 0, 0, 90));
@@ -73,30 +75,30 @@ TEST(Csv, ATimersUnitMayStandAnywhereInItsName) {
   for (const auto& [name, ns] : {std::pair("forward (minutes)", 30e9),
                                  {"forward (ms/step)", 5e5},
                                  {"forwardTimeMs", 5e5},
-                                 {"ms_forward", 5e5},
-                                 {"second_order", 5e8},
-                                 {"ns_solve", 5e8},
-                                 {"mix_h", 5e8}})
+                                 {"ms_forward", 5e5}})
     EXPECT_THAT(values_of(fmt::format("step,rank,{}\n0,0,0.5\n", name)), ElementsAre(ns)) << name;
 }
 
-TEST(Csv, OtherMeasuresAreNotTakenForTimers) {
-  for (const char* name : {"mem (MB)", "gpu %", "loss", "lr", "pid", "local_rank", "forward_std",
-                           "forward_max", "iter_total", "samples_per_s", "grad_norm"}) {
-    EXPECT_THAT([&] { open_csv(fmt::format("step,rank,forward,{}\n0,0,0.5,1.5\n", name), {}); },
-                ThrowsMessage<Error>(HasSubstr(fmt::format("'{}' may not be a timer", name))));
+TEST(Csv, NoUnitIsAssumed) {
+  for (const char* name :
+       {"second_order", "ns_solve", "mix_h", "a (min)", "a_millis", "duration"}) {
+    const std::string text = fmt::format("step,rank,{}\n0,0,0.5\n", name);
+    EXPECT_THAT([&] { open_csv(text, {}); },
+                ThrowsMessage<Error>(HasSubstr(fmt::format("'{}' could be in any unit", name))));
+    EXPECT_THAT(values_of(text, {.time_unit = "ms"}), ElementsAre(500'000));
   }
 }
 
 TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
   for (const char* text : {
-           "step,rank,region,time\n1000,0,a,0.25\n1000,1,a,1234.5",
+           "step,rank,region,time_s\n1000,0,a,0.25\n1000,1,a,1234.5",
            "\xEF\xBB\xBF\"Step\",\"Rank\",\"Region\",\"Time "
            "(s)\"\r\n1000,0,a,.25\r\n1000,1,a,1234.5\r\n",
-           "sep=;\rRun 7\r\r;;;\rstep;rank;region;time\r1.000;0;a;0,25\r;;;\r1.000;1;a;1.234,5\r",
+           "sep=;\rRun "
+           "7\r\r;;;\rstep;rank;region;seconds\r1.000;0;a;0,25\r;;;\r1.000;1;a;1.234,5\r",
            "# step rank region time\niteration\tMPI "
            "rank\ttimer\ttime_ms\n1000\t0\ta\t250\n1000\t1\ta\t1 234 500\n",
-           ",time,host,region,rank,step,\n0,2.5D-01,x,a,0.0,1000.0,\n1,\"1,234.50\",x, a "
+           ",time_s,host,region,rank,step,\n0,2.5D-01,x,a,0.0,1000.0,\n1,\"1,234.50\",x, a "
            ",1.0,1000.0,\n",
            "step,rank,region,ns\n1000,0,a,250000000\nstep,rank,region,ns\n1000,1,a,"
            "1234500000000\n",
@@ -122,7 +124,7 @@ TEST(Csv, OptionsSettleWhatTheFileLeavesOpen) {
               ElementsAre(1'234'000));
   EXPECT_THAT(values_of(text, {.time_unit = "us", .decimal_mark = "comma"}),
               ElementsAre(1'234'000));
-  EXPECT_THAT(values_of("step,rank,region,time\n0,0,a,1.234\n"), ElementsAre(1'234'000'000));
+  EXPECT_THAT(values_of("step,rank,region,s\n0,0,a,1.234\n"), ElementsAre(1'234'000'000));
 }
 
 // The source, and all that was said about it.
@@ -201,58 +203,101 @@ std::vector<std::string> names_of(const Source& source) {
   return mapped(source.regions(), [](const Region& region) { return region.name; });
 }
 
-void expect_refusals(const std::vector<std::pair<std::string, std::string>>& cases) {
+void expect_refusals(const std::vector<std::pair<std::string, std::string>>& cases,
+                     const ReplayOptions& options = {}) {
   for (const auto& [text, complaint] : cases) {
-    EXPECT_THAT([&file = text] { open_csv(file, {}); }, ThrowsMessage<Error>(HasSubstr(complaint)))
-        << text;
+    const auto open = [&options, &file = text] { open_csv(file, options); };
+    EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr(complaint))) << text;
   }
 }
 
 TEST(Csv, AColumnForEachTimerIsRead) {
-  for (const char* text : {
-           "Rank,a,b,Total (s)\n    0, 1.000E-03, 2.000E-03, 9.0E-03\n1, 3.000E-03,0.0,9.0E-03\n",
-           "Rank,4\nrank,a,b,Total T_USED (ms)\n0,1.0,2.0,3\n1,3.0,,3\n",
-           ",step,host,b,rank,a\n0,7,n1,0.002,0,0.001\n1,7,n1,NA,1,0.003\n",
-           "# rank;a;b;step_time\n0;0,001;0,002;0,5\n# rank;a;b;step_time\n1;0,003;0;0,5\n",
-           "rank,a,note,b\n0,0.001,,0.002\n1,0.003,checked,0\n",
-           "rank,a,b,unit\n0,1,2,ms\n1,3000,0,us\n",
+  const ReplayOptions listed = {.timer_columns = {"a", "b"}};
+  const ReplayOptions in_seconds = {.time_unit = "s", .timer_columns = {"a", "b"}};
+  for (const auto& [text, options] : std::vector<std::pair<const char*, ReplayOptions>>{
+           {"Rank,a,b,Total (s)\n    0, 1.000E-03, 2.000E-03, 3.0E-03\n1, 3.000E-03,0.0,3.0E-03\n",
+            {}},
+           {"Rank,4\nrank,a,b,Total T_USED (ms)\n0,1.0,2.0,3\n1,3.0,,3\n", {}},
+           {"rank,a,b,all_ms\n0,1,2,3\n1,3,0,3\n", {.total = "all_ms"}},
+           {"rank,a,note,b,step_ms\n0,1,,2,3\n1,3,checked,0,3\n", {}},
+           {",step,host,b,rank,a\n0,7,n1,0.002,0,0.001\n1,7,n1,NA,1,0.003\n", in_seconds},
+           {"# rank;a;b;step_time\n0;0,001;0,002;0,5\n# rank;a;b;step_time\n1;0,003;0;0,5\n",
+            in_seconds},
+           {"rank,a,b,unit\n0,1,2,ms\n1,3000,0,us\n", listed},
        }) {
     SCOPED_TRACE(text);
-    const auto source = open_csv(text, {});
+    const auto source = open_csv(text, options);
     const bool swapped = names_of(*source)[0] == "b";
     EXPECT_THAT(names_of(*source), ::testing::UnorderedElementsAre("a", "b"));
     EXPECT_EQ(all_values(*source),
               swapped ? (std::vector<int64_t>{2'000'000, 1'000'000, 0, 3'000'000})
                       : (std::vector<int64_t>{1'000'000, 2'000'000, 3'000'000, 0}));
   }
-  EXPECT_THAT(values_of("step,rank,a_ms,b (us)\n0,0,1,2\n1,0,3,4\n"),
-              ElementsAre(1'000'000, 2'000, 3'000'000, 4'000));
+  EXPECT_THAT(
+      values_of("step,rank,a_ms,b (us)\n0,0,1,2\n1,0,3,4\n", {.timer_columns = {"a_ms", "b (us)"}}),
+      ElementsAre(1'000'000, 2'000, 3'000'000, 4'000));
   EXPECT_THAT(values_of("step,rank,time_ns\n0,0,5\n"), ElementsAre(5));
-  EXPECT_THAT(values_of("rank,mix_h,flux_min\n0,0.5,0.25\n"),
-              ElementsAre(500'000'000, 250'000'000));
 }
 
-TEST(Csv, AColumnThatMayBeNoTimerIsNamed) {
+TEST(Csv, ColumnsThatNothingProvesToBeTimersAreNamed) {
   expect_refusals({
-      {"rank,a,b,cells\n0,0.5,0.25,4096\n", "'cells' may not be a timer"},
-      {"rank,a,b,all\n0,0.5,0.25,0.75\n1,0.1,0.2,0.3\n", "'all' may not be a timer"},
-      {"rank,data_time,loss\n0,0.5,0.25\n", "'loss' may not be a timer"},
-      {"rank,time,a,b\n0,17.5,0.5,0.25\n", "'time' may not be a timer"},
-      {"rank,what,took\n0,halo,0.5\n0,mix,0.5\n", "--column region='what'"},
-      {"rank,a,a\n0,0.5,0.25\n", "two columns are called 'a'"},
-      {"rank,a_ms,b_time\n0,0.5,0.25\n", "only some timers have a unit"},
-      {"rank,a,b\n0,0.5,0.25\n1,0.5", "line 3: the row ends before the column 'b'"},
-      {"rank,a,b\n0,0.5,0.25\n# rank,b,a\n1,0.5,0.25\n", "line 3: this header"},
-      {"0,0.5,0.25\nrank,a,b\n1,0.5,0.25\n", "line 1: this row reads as data"},
+      {"rank,wall_s,cpu_s\n0,1.0,0.6\n", "'wall_s', 'cpu_s' hold numbers"},
+      {"rank,iter_ms,data_ms\n0,500,20\n", "--total NAME"},
+      {"rank,dt_s,a_s,b_s\n0,0.5,0.1,0.2\n", "--timer-columns"},
+      {"rank,a,b,cells\n0,0.5,0.25,4096\n", "'a', 'b', 'cells'"},
+      {"rank,a,b,all\n0,0.5,0.25,0.75\n1,0.1,0.2,0.3\n", "'a', 'b', 'all'"},
+      {"rank,a,b,total_s\n0,0.5,0.25,0.75\n1,0.1,0.2,0.9\n", "'a', 'b', 'total_s'"},
+      {"rank,a,b,lr,total_s\n0,0.5,0.25,0.001,0.75\n", "'a', 'b', 'lr', 'total_s'"},
+      {"rank,run,a\n0,0.5,0.25\n", "'run', 'a'"},
+      {"step,rank,code,time\n0,0,7,1.5\n", "--column region=NAME"},
+      {"rank,what,ms\n0,halo,0.5\n0,mix,0.5\n", "--column region='what'"},
   });
+  expect_refusals(
+      {
+          {"rank,a,b,a\n0,0.5,0.25,1\n", "two columns are called 'a'"},
+          {"rank,a,b\n0,0.5 ms,0.25\n", "only some timers have a unit"},
+          {"rank,a,b\n0,0.5,0.25\n1,0.5", "line 3: the row ends before the column 'b'"},
+          {"rank,a,b\n0,0.5,0.25\n# rank,b,a\n1,0.5,0.25\n", "line 3: this header"},
+          {"0,0.5,0.25\nrank,a,b\n1,0.5,0.25\n", "line 1: this row reads as data"},
+      },
+      {.timer_columns = {"a", "b"}});
   const char* text = "rank,a,cells,phase\n0,0.5,3,0.25\n";
-  EXPECT_THAT(values_of(text, {.ignored_columns = {"cells", "phase"}}), ElementsAre(500'000'000));
-  EXPECT_THAT(values_of(text, {.timer_columns = {"phase", "cells"}}),
+  EXPECT_THAT(values_of(text, {.time_unit = "s", .ignored_columns = {"cells", "phase"}}),
+              ElementsAre(500'000'000));
+  EXPECT_THAT(values_of(text, {.time_unit = "s", .timer_columns = {"phase", "cells"}}),
               ElementsAre(3'000'000'000, 250'000'000));
-  EXPECT_THROW(open_csv(text, {.timer_columns = {"absent"}}), Error);
-  ReplayOptions both = {.timer_columns = {"a", "cells"}};
+  EXPECT_THROW(open_csv(text, {.time_unit = "s", .timer_columns = {"absent"}}), Error);
+  ReplayOptions both = {.time_unit = "s", .timer_columns = {"a", "cells"}};
   both.count_columns = {"cells"};
   EXPECT_THROW(open_csv(text, both), Error);
+}
+
+TEST(Csv, ATotalKeepsTheTimeThatNoOtherTimerHas) {
+  const char* columns = "rank,whole,data\n0,10,3\n1,10,8\n";
+  const char* rows = "rank,region,time\n0,data,3\n0,whole,10\n1,whole,10\n1,data,8\n";
+  for (const char* text : {columns, rows}) {
+    const auto source = open_csv(text, {.time_unit = "ns", .total = "whole"});
+    EXPECT_THAT(source->regions(), ElementsAre(Region{"data"}, undecided_region("whole")));
+    EXPECT_THAT(all_values(*source), ElementsAre(3, 7, 8, 2));
+    EXPECT_EQ(open_csv(text, {.work_regions = {"whole"}, .time_unit = "ns", .total = "whole"})
+                  ->regions()[1],
+              Region{"whole"});
+    expect_refusals({{text, "the other timers pass"}}, {.time_unit = "ns", .total = "data"});
+    expect_refusals({{text, "is named 'absent'"}}, {.time_unit = "ns", .total = "absent"});
+  }
+}
+
+TEST(Csv, LongerTicksAreCutToTheLengthOfTheShortest) {
+  const std::string header = "first_step,steps,rank,region,ns,gap,cut,wall_ns,finished\n";
+  const std::string rows =
+      "0,1,0,a,4,,clock,10,\n1,1,0,a,4,,clock,10,\n2,1,0,a,8,,clock,20,\n"
+      "3,1,0,a,16,,clock,40,\n4,1,0,a,2,,clock,5,\n2,1,1,a,8,,clock,20,\n3,1,1,a,0,,clock,40,1\n";
+  const auto source = open_csv(header + rows, {});
+  EXPECT_THAT(all_values(*source),
+              ElementsAre(4, 0, 4, 0, 4, 4, 4, 4, 4, 0, 4, 0, 4, 0, 4, 0, 2, 0));
+  EXPECT_EQ(source->steps_of(1), 4);
+  expect_refusals(
+      {{header + "0,1,0,a,4,,steps,10,\n1,1,0,a,4,,clock,10,\n", "from step 1 with --steps"}});
 }
 
 // Four ranks in twelve steps, with two timers that vary as measured ones do, and a third column.
@@ -267,25 +312,6 @@ std::string beside_timers(std::string_view header, double (*third)(int step, int
 }
 
 double measured(int step, int rank) { return 0.5 + 0.01 * step + 0.001 * rank; }
-
-TEST(Csv, AColumnThatNoClockMeasuredIsNamedWhateverItIsCalled) {
-  const auto of_step = [](int step, int) { return 0.3 + step; };
-  const auto of_rank = [](int, int rank) { return 0.3 + rank; };
-  expect_refusals({
-      {beside_timers("step,rank,a,b,cfl", of_step), "'cfl' may not be a timer"},
-      {beside_timers("step,rank,a,b,latitude", of_rank), "'latitude' may not be a timer"},
-      {beside_timers("step,rank,a,b,dt", [](int, int) { return 0.25; }), "'dt' may not be a timer"},
-      {beside_timers("step,rank,a,b,sim_time", of_step), "'sim_time' may not be a timer"},
-      {beside_timers("step,rank,a,b,power [W]", measured), "'power [W]' may not be a timer"},
-  });
-  for (const std::string& text : {beside_timers("step,rank,a,b,c(int)", measured),
-                                  beside_timers("step,rank,a_s,b_s,c_s", of_step),
-                                  beside_timers("step,rank,a,b,c", [](int, int) { return 0.001; })})
-    EXPECT_EQ(open_csv(text, {.times = "own"})->regions().size(), 3);
-  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step),
-                      {.timer_columns = {"c"}, .times = "own"})[0],
-            3e8);
-}
 
 TEST(Csv, RunningTotalsOfAnExcerptBeginAtItsSecondStep) {
   const auto values = [](int first_ns, int stride) {
@@ -303,14 +329,15 @@ TEST(Csv, RunningTotalsOfAnExcerptBeginAtItsSecondStep) {
 TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
   std::string text = "step,rank,region,ns\n";
   for (int step = 0; step < 10; ++step) text += fmt::format("{},0,a,{}\n", step, 5 * step + 5);
-  std::string brief = "step,rank,a_ns,b_ns\n";
+  std::string brief = "step,rank,region,ns\n";
   for (int row = 0; row < 8; ++row)
-    brief += fmt::format("{0},{1},{2},{2}\n", row / 4, row % 4, row / 4 + 1);
+    brief += fmt::format("{0},{1},a,{2}\n{0},{1},b,{2}\n", row / 4, row % 4, row / 4 + 1);
   expect_refusals({{text, "the region 'a' in the column 'ns' only ever rises"},
-                   {brief, "the column 'a_ns' only ever rises"},
-                   {beside_timers("step,rank,a,b,stamp",
+                   {brief, "the region 'a' in the column 'ns' only ever rises"}});
+  expect_refusals({{beside_timers("step,rank,a,b,stamp",
                                   [](int step, int rank) { return 900.5 + step + 0.01 * rank; }),
-                    "the column 'stamp' only ever rises"}});
+                    "the column 'stamp' only ever rises"}},
+                  {.time_unit = "s", .timer_columns = {"a", "b", "stamp"}});
   EXPECT_THAT(values_of(text, {.times = "running"}), ::testing::Each(5));
   EXPECT_THAT(values_of(brief, {.times = "running"}), ::testing::Each(1));
   EXPECT_EQ(values_of(text, {.times = "own"}).back(), 50);
@@ -327,20 +354,22 @@ std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vect
   const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
   const auto usual = mapped(indexes(timers), [&](size_t) { return 1 + 30 * draw(); });
   const double noise = seed % 2 == 0 ? 0.004 : 0.2;
-  std::string text = fmt::format("step,rank,t{}_ms\n", fmt::join(indexes(timers), "_ms,t"));
+  std::string text = "step,rank,region,ms\n";
   for (int row = 0; row < rows; ++row) {
     auto ms = mapped(usual, [&](double of) { return of * (1 + row % 4) * (1 + noise * draw()); });
     if (!parts.empty()) ms[0] = own_ms + sum_of(parts, [&](size_t of) { return ms[of]; });
-    text += fmt::format("{},{},{:.4f}\n", row / 8, row % 8, fmt::join(ms, ","));
+    for (const size_t timer : indexes(timers))
+      text += fmt::format("{},{},t{},{:.4f}\n", row / 8, row % 8, timer, ms[timer]);
   }
   return text;
 }
 
 TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    expect_refusals({{noisy_timers(seed, 8, 12, {2, 5, 6}), "the column 't0_ms' may be a total"},
-                     {noisy_timers(seed, 160, 40, {3, 17, 18, 25, 39}),
-                      "sum of 't3_ms', 't17_ms', 't18_ms', 't25_ms', 't39_ms'"}});
+    expect_refusals(
+        {{noisy_timers(seed, 8, 12, {2, 5, 6}), "'t0' in the column 'ms' may be a total"},
+         {noisy_timers(seed, 160, 40, {3, 17, 18, 25, 39}),
+          "sum of 't3', 't17', 't18', 't25', 't39'"}});
     for (const int rows : {4, 8, 160})
       EXPECT_NO_THROW(open_csv(noisy_timers(seed, rows, 40, {}), {})) << seed;
   }
@@ -348,56 +377,44 @@ TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
 
 TEST(Csv, ATimerThatEnclosesOthersIsNamed) {
   for (uint64_t seed = 1; seed < 40; seed += 2) {
-    expect_refusals({{noisy_timers(seed, 160, 12, {2, 5, 6}, 4), "'t2_ms', 't5_ms', 't6_ms' in"}});
+    expect_refusals({{noisy_timers(seed, 160, 12, {2, 5, 6}, 4), "'t2', 't5', 't6';"}});
   }
 }
 
 TEST(Csv, ASteadyTimerDoesNotEncloseWorkAndItsWait) {
   std::mt19937_64 random(1);
   const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
-  std::string text = "step,rank,work_ms,wait_ms,steady_ms\n";
+  std::string text = "step,rank,region,ms\n";
   for (int step = 0; step < 200; ++step) {
     const double load = 1 + step / 100.0, slowest = 10 + 0.5 * draw();
     for (int rank = 0; rank < 8; ++rank) {
       const double work = 6 + 4 * draw();
-      text += fmt::format("{},{},{:.4f},{:.4f},{:.4f}\n", step, rank, load * work,
-                          load * (slowest - work), load * (12 + 0.1 * draw()));
+      text +=
+          fmt::format("{0},{1},work,{2:.4f}\n{0},{1},wait,{3:.4f}\n{0},{1},steady,{4:.4f}\n", step,
+                      rank, load * work, load * (slowest - work), load * (12 + 0.1 * draw()));
     }
   }
   EXPECT_NO_THROW(open_csv(text, {}));
 }
 
-TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
-  const auto cells_of = [](const std::string& rows) {
+TEST(Csv, ARepeatedCountIsAddedUpOnlyIfItsNumbersOrTheUserSaySo) {
+  const auto cells_of = [](const std::string& rows, const std::string& how) {
     std::vector<int64_t> line(2);
-    open_csv("step,rank,region,ms,cells\n" + rows, {.count_columns = {"cells"}})
+    open_csv("step,rank,region,ms,cells\n" + rows,
+             {.count_columns = {"cells"}, .repeated_counts = how})
         ->read_count(0, 0, {0, 2}, line);
     return line;
   };
-  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,b,1,8\n0,0,a,1,3\n0,0,b,1,3\n0,1,a,1,8\n0,1,b,1,\n"),
-              ElementsAre(11, 8));
-  // Calls that repeat the rank's number, and then rows that may as well be blocks.
-  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
-  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
-  EXPECT_THAT([&] { cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,8\n"); },
-              ThrowsMessage<Error>(HasSubstr("under 'cells'")));
-}
-
-TEST(Csv, EqualCountsAreNotAddedUpWhereTheirRowsComeAndGo) {
-  std::string text;
-  for (int row = 0; row < 80; ++row) {
-    for (int call = 0; call <= row % 3; ++call)
-      text += fmt::format("{},{},solve,5.{},1000,{}\n", row / 4, row % 4, row % 7, call);
-  }
-  const auto open_with = [&](const std::string& last) {
-    return open_csv("step,rank,region,ms,cells," + last + "\n" + text,
-                    {.count_columns = {"cells"}});
-  };
-  EXPECT_THAT([&] { open_with("index"); },
-              ThrowsMessage<Error>(HasSubstr("under 'cells' may be mesh blocks or calls")));
-  std::vector<int64_t> line(4);
-  open_with("block")->read_count(0, 0, {0, 4}, line);
-  EXPECT_THAT(line, ElementsAre(1000, 2000, 3000, 1000));
+  const std::string blocks = "0,0,a,1,8\n0,0,b,1,8\n0,0,a,1,3\n0,0,b,1,3\n0,1,a,1,8\n0,1,b,1,\n";
+  EXPECT_THAT(cells_of(blocks, ""), ElementsAre(11, 8));
+  EXPECT_THAT([&] { cells_of(blocks, "once"); }, ThrowsMessage<Error>(HasSubstr("under 'cells'")));
+  const std::string alike = "0,0,a,1,8\n0,0,a,1,8\n0,1,a,1,5\n";
+  EXPECT_THAT([&] { cells_of(alike, ""); },
+              ThrowsMessage<Error>(HasSubstr("'cells'; give --repeated-counts")));
+  EXPECT_THAT(cells_of(alike, "once"), ElementsAre(8, 5));
+  EXPECT_THAT(cells_of(alike, "add"), ElementsAre(16, 5));
+  EXPECT_THAT([&] { cells_of(alike + "0,0,b,1,8\n", "add"); },
+              ThrowsMessage<Error>(HasSubstr("their regions have different")));
 }
 
 TEST(Csv, AnExportOfVeryManyRegionsKeepsAllItsTime) {
@@ -405,12 +422,6 @@ TEST(Csv, AnExportOfVeryManyRegionsKeepsAllItsTime) {
   for (int region = 0; region < 9000; ++region) text += fmt::format("0,1,0,r{},work,5\n", region);
   const std::vector<int64_t> values = values_of(text);
   EXPECT_EQ(sum_of(values, [](int64_t ns) { return ns; }), 5 * 9000);
-}
-
-TEST(Csv, SecondsAreNotAssumedOfLongSteps) {
-  const std::string text = "step,rank,region,duration\n0,0,a,12.5\n0,0,b,3.5\n";
-  expect_refusals({{text, "under 'duration' have no unit"}});
-  EXPECT_THAT(values_of(text, {.time_unit = "s"}), ElementsAre(12.5e9, 3.5e9));
 }
 
 TEST(Csv, ComponentsThatEachNumberTheirRanksAreNotMerged) {
@@ -423,10 +434,11 @@ TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
     return fmt::format("rank,region,ns\n0,{0},{1}\n0,a,1\n0,b,2\n1,{0},{2}\n1,a,5\n1,b,4\n", name,
                        ns, next_ns);
   };
-  const auto [source, said] = open_and_listen(with_region("Total", 3, 10));
+  const auto [source, said] = open_and_listen(with_region("Total", 3, 9));
   EXPECT_THAT(names_of(*source), ElementsAre("a", "b"));
   EXPECT_THAT(all_values(*source), ElementsAre(1, 2, 5, 4));
   EXPECT_THAT(said, HasSubstr("leaving out 'Total'"));
+  EXPECT_THAT(values_of(with_region("Total", 3, 10)), ElementsAre(0, 1, 2, 1, 5, 4));
   const std::vector<std::pair<std::string, std::string>> doubtful = {
       {with_region("all", 3, 9), "line 2: the region 'all' in the column 'ns' may be a total"},
       {with_region("step_time", 4, 10), "'step_time'"},
@@ -434,31 +446,21 @@ TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
       {with_region("total_energy", 1, 1), "'total_energy'"},
       {with_region("total_energy", 30, 30), "'total_energy'"},
       {"step,rank,ns\n0,0,4\n0,1,2\n1,0,1\n1,1,7\n-1,0,5\n-1,1,9\n", "line 6: step -1 may be"},
-      {"rank,a_ns,b_ns\n0,4,2\n1,1,7\n2,5,9\n", "line 4: rank 2 may be"}};
+      {"rank,region,ns\n0,a,4\n0,b,2\n1,a,1\n1,b,7\n2,a,5\n2,b,9\n", "line 6: rank 2 may be"}};
   expect_refusals(doubtful);
   EXPECT_EQ(values_of(with_region("step_time", 30, 30)).size(), 6);
   EXPECT_EQ(values_of(with_region("step", 2, 2)).size(), 6);
   for (const auto& of : doubtful) EXPECT_EQ(values_of(of.first, {.no_totals = true}).size(), 6);
 }
 
-TEST(Csv, SecondsAreNotAssumedWhereTheNamesMayHoldAnotherUnit) {
-  for (const char* names : {"a (min),b (min)", "a [hr],b [hr]", "a_millis,b_millis", "ns_a,ns_b",
-                            "a_h,b_h", "aCycles,bCycles"}) {
-    const std::string text = fmt::format("rank,{}\n0,0.5,0.25\n", names);
-    expect_refusals({{text, "could be a unit; give --time-unit"}});
-    EXPECT_THAT(values_of(text, {.time_unit = "ms"}), ElementsAre(500'000, 250'000));
-  }
-  expect_refusals({{"Timings in ms\nrank,a,b\n0,0.5,0.25\n", "line 1: the unit in this title"}});
-  for (const char* names : {"a_time,b_time", "t_a,t_b", "MPI_Send,MPI_Recv", "ns_solve,halo"})
-    EXPECT_THAT(values_of(fmt::format("rank,{}\n0,0.5,0.25\n", names)), ElementsAre(5e8, 2.5e8));
-}
-
 TEST(Csv, OnlyACounterIsProposedAsTheStepOrEpoch) {
-  expect_refusals({
-      {beside_timers("step,rank,a,b,c", measured, 6), "add a column 'epoch'"},
-      {beside_timers("batch,rank,a,b,c", measured), "--column step='batch'"},
-      {"rank,a_us,b_us\n0,11,21\n1,12,22\n0,13,23\n1,14,24\n", "add a column 'step'"},
-  });
+  expect_refusals(
+      {
+          {beside_timers("step,rank,a,b,c", measured, 6), "add a column 'epoch'"},
+          {beside_timers("batch,rank,a,b,c", measured), "--column step='batch'"},
+          {"rank,a,b\n0,11,21\n1,12,22\n0,13,23\n1,14,24\n", "add a column 'step'"},
+      },
+      {.time_unit = "s", .timer_columns = {"a", "b"}});
 }
 
 TEST(Csv, TotalsAreOneStep) {
@@ -542,17 +544,16 @@ TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
       {"first_step,steps,rank,region,ns\n0,4,0,a,1\n0,2,1,a,1\n", "another length"},
       {header + "0,0,a,12\n", "any unit"},
       {header + "0,0,a,1200.0\n", "any unit"},
-      {header + "0,0,a,1200\n", "any unit"},
+      {header + "0,0,a,1.5\n", "any unit"},
       {"# step,rank,region,s\n0,0,a,1\n# step,rank,region,ms\n", "line 3: this header"},
       {"# step,rank,region,s\n0,0,a,1\n# rank,step,region,s\n", "line 3: this header"},
       {"region,step,rank,s\na,0,0,1\n# a,0,1,1\n", "line 3: '# a' could be a region"},
       {"host,step,rank,region,s\nn1,0,0,a,1\n#n1,0,1,a,1\n", "line 3: a row that begins"},
       {header + "0,0,a,12 ms\n0,1,a,0.5\n", "line 3 has none"},
-      {header + "0,0,a,200000.5\n", "39 hours"},
+      {header + "0,0,a,200000.5 s\n", "39 hours"},
       {header + "0,0,caf\xe9,0.5\n", "not UTF-8"},
       {header + "0,0,a,\"1,234\"\n", "--decimal-mark"},
       {"step;rank;region;time\n0;0;a;0,5\n0;1;a;0.5\n", "line 3"},
-      {"step,rank,code,time\n0,0,7,1.5\n", "--column region=NAME"},
       {"step,rank,region,time_ms,time_s\n", "both 'time_ms' and 'time_s'"},
       {"0,0,a,0.5\n", "no row names the columns"},
       {std::string("\xff\xfes\0t\0", 6), "UTF-8"},

@@ -11,7 +11,6 @@
 #include "import/csv_number.h"
 #include "import/csv_restarts.h"
 #include "import/csv_rows.h"
-#include "import/csv_timers.h"
 #include "model/error.h"
 #include "model/limits.h"
 #include "model/text.h"
@@ -41,7 +40,7 @@ size_t count_lines(std::string_view text, const ReplayOptions& options) {
 class Reading {
  public:
   Reading(std::string_view text, const CsvHeader& header, char mark, const ReplayOptions& options)
-      : header_(header), options_(options), mark_(mark), timer_check_(header) {
+      : header_(header), options_(options), mark_(mark) {
     table_.header = header;
     table_.timings.reserve(count_lines(text, options) * header.times.size());
     try {
@@ -72,15 +71,19 @@ class Reading {
     if (table_.timings.empty())
       throw Error("there are no rows after the header on line {}", header_.line);
     check_commented_regions();
-    if (header_.has_timer_columns() && options_.timer_columns.empty()) timer_check_.finish();
     if (header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) {
       if (epochs_.count_on(table_.timings)) table_.epochs_counted_on = epochs_.size();
       table_.epoch_starts = epochs_.first_labels(table_.timings);
     }
-    const double scale = bare_line_ == 0 ? 1 : assume_unit();
+    if (bare_line_ != 0) {
+      throw Error(
+          "line {}: the times under '{}' could be in any unit; end the column's name in _ns, _us, "
+          "_ms or _s, or give --time-unit",
+          header_.line, printable(header_.cells[header_.times[0].place]));
+    }
     for (CsvTiming& timing : table_.timings) {
       if (table_.regions[timing.region].is_count()) continue;
-      timing.ns = std::nearbyint(timing.ns * scale);
+      timing.ns = std::nearbyint(timing.ns);
       if (timing.ns <= kMaxStepNs) continue;
       const auto window = table_.windows.find(timing.label);
       if (window != table_.windows.end() && timing.ns <= kLongestWindowNs &&
@@ -111,10 +114,7 @@ class Reading {
   }
 
   // Sorting a file moves its header down. But a table of settings may stand above it too.
-  void take_title(Cells cells) {
-    for (const std::string_view text : cells) {
-      if (title_names_a_unit(std::string(text))) title_with_unit_ = line_;
-    }
+  void take_title(Cells cells) const {
     const auto is_number = [&](std::optional<size_t> place) {
       return is_csv_number(cell(cells, place));
     };
@@ -185,7 +185,7 @@ class Reading {
                               ? whole(cell(cells, kStep), "step", -kLargestLabel, kLargestLabel)
                               : 0;
     const bool gap = !cell(cells, header_.gap).empty() && cell(cells, kTime).empty();
-    if (gap || header_.exported()) take_window(label, cell(cells, header_.steps), gap);
+    if (gap || header_.exported()) take_window(label, cells, gap);
     if (gap) return;
     const auto rank = static_cast<uint32_t>(whole(cell(cells, kRank), "rank", 0, kMaxRanks - 1));
     if (header_.has_timer_columns()) {
@@ -228,7 +228,7 @@ class Reading {
                         {label, find_count(cell(cells, kRegion)), rank, line_, 0});
     if (is_marked(cell(cells, header_.died))) table_.dead_ranks.insert(rank);
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
-    add(cells, {label, column, rank, line_, time(cells, header_.times[0]).ns});
+    add(cells, {label, column, rank, line_, time(cells, header_.times[0])});
     const std::string_view ran = cell(cells, header_.ran_steps);
     if (is_marked(cell(cells, header_.finished))) {
       table_.timings.back().ns = 0;  // Whatever it was decoded as.
@@ -278,16 +278,14 @@ class Reading {
 
   // A pivoted table has an empty cell, or "NA", for a timer that a rank did not enter.
   void take_timers(Cells cells, int64_t label, uint32_t rank) {
-    row_.assign(header_.times.size(), {});
-    for (uint32_t column = 0; column < row_.size(); ++column) {
+    for (uint32_t column = 0; column < header_.times.size(); ++column) {
       const CsvColumnOfTimes& timer = header_.times[column];
       const std::string& name = header_.cells[timer.place];
       if (timer.place >= cells.size()) fail("the row ends before the column '{}'", printable(name));
       const std::string_view text = cells[timer.place];
-      if (!text.empty() && !is_word_for_no(text)) row_[column] = time(cells, timer);
-      add(cells, {label, column, rank, line_, row_[column].ns});
+      add(cells, {label, column, rank, line_,
+                  text.empty() || is_word_for_no(text) ? 0 : time(cells, timer)});
     }
-    timer_check_.take_row(cell(cells, kEpoch), label, rank, row_);
   }
 
   // An export has 1 or nothing there, and tools that it passes through spell both their own way.
@@ -301,12 +299,18 @@ class Reading {
     return is_true;
   }
 
-  void take_window(int64_t label, std::string_view steps, bool gap) {
+  void take_window(int64_t label, Cells cells, bool gap) {
     CsvWindow window = {.gap = gap};
-    if (header_.exported()) window.steps = whole(steps, "number of steps", 1, kLongestGapSteps);
-    if (last_window_ == nullptr || last_window_->first != label)
+    if (header_.exported())
+      window.steps = whole(cell(cells, header_.steps), "number of steps", 1, kLongestGapSteps);
+    if (last_window_ == nullptr || last_window_->first != label) {
+      const std::string_view wall = cell(cells, header_.wall);
+      window.is_of_ticks = cell(cells, header_.cut) == "clock";
+      if (!wall.empty() && !is_word_for_no(wall))
+        window.wall_ns = static_cast<double>(whole(wall, "wall_ns", 0, kLongestWindowNs));
       last_window_ = &*table_.windows.try_emplace(label, window).first;
-    if (last_window_->second != window)
+    }
+    if (last_window_->second.steps != window.steps || last_window_->second.gap != gap)
       fail("an earlier row gives another length or state for the window at step {}", label);
   }
 
@@ -329,7 +333,7 @@ class Reading {
   }
 
   CsvNumber number(std::string_view text, std::string_view role) {
-    if (const auto plain = parse_digits(text)) return {static_cast<double>(*plain), true, {}};
+    if (const auto plain = parse_digits(text)) return {static_cast<double>(*plain), {}};
     if (text.empty()) fail("the {} is missing", role);
     const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
     if (!read) fail("the {} '{}' is not a number", role, printable(text.substr(0, 60)));
@@ -354,14 +358,14 @@ class Reading {
   }
 
   // In nanoseconds if the unit is known, and else as it stands.
-  TimerCheck::Value time(Cells cells, const CsvColumnOfTimes& column) {
+  double time(Cells cells, const CsvColumnOfTimes& column) {
     const std::string_view text = cell(cells, column.place);
     const CsvNumber read = number(text, "time");
     if (read.value < 0) fail("the time '{}' is negative", printable(text));
     const std::string_view unit = read.unit.empty() ? cell(cells, kUnit) : read.unit;
     const std::optional<double> unit_ns = unit.empty() ? column.ns_per_unit : ns_per_unit(unit);
     if (!unit.empty() && !unit_ns) fail("the unit '{}' is not ns, us, ms or s", printable(unit));
-    if (read.value == 0) return {};
+    if (read.value == 0) return 0;
     (unit_ns ? unit_line_ : bare_line_) = line_;
     if (unit_line_ == bare_line_)
       fail("only some timers have a unit; name one for '{}' and each other, or give --time-unit",
@@ -369,8 +373,7 @@ class Reading {
     if (unit_line_ != 0 && bare_line_ != 0) {
       fail("the time on line {} has a unit, but that on line {} has none", unit_line_, bare_line_);
     }
-    any_fraction_ |= !read.spelled_whole && read.value != std::floor(read.value);
-    return {read.value * unit_ns.value_or(1), !read.spelled_whole};
+    return read.value * unit_ns.value_or(1);
   }
 
   uint32_t region(std::string_view text, std::string_view kind) {
@@ -408,28 +411,10 @@ class Reading {
     return found->second;
   }
 
-  // Fractions are seconds, as clocks give them. Whole numbers are common in every unit.
-  double assume_unit() {
-    if (!any_fraction_) {
-      throw Error(
-          "line {}: the times could be in any unit; name the column time_ns, time_us, time_ms or "
-          "time_s, or give --time-unit",
-          header_.line);
-    }
-    check_names_lack_unit(header_);
-    if (title_with_unit_ != 0)
-      throw Error("line {}: the unit in this title could be the times'; give --time-unit",
-                  title_with_unit_);
-    table_.assumed_unit = "seconds";
-    return 1e9;
-  }
-
   const CsvHeader& header_;
   const ReplayOptions& options_;
   const char mark_;
   CsvTable table_;
-  TimerCheck timer_check_;
-  std::vector<TimerCheck::Value> row_;
   Epochs epochs_;
   std::vector<bool> has_stated_kind_;  // For each region.
   std::unordered_map<std::string, uint32_t> columns_;
@@ -449,10 +434,8 @@ class Reading {
   std::map<size_t, Threads> threads_;  // By place.
   std::string failure_;
   std::string first_ambiguity_;
-  uint64_t unit_line_ = 0;        // The last line whose time has a unit,
-  uint64_t bare_line_ = 0;        // and the last whose time has none.
-  uint64_t title_with_unit_ = 0;  // A line such as "Timings in ms".
-  bool any_fraction_ = false;
+  uint64_t unit_line_ = 0;  // The last line whose time has a unit,
+  uint64_t bare_line_ = 0;  // and the last whose time has none.
 };
 
 }  // namespace

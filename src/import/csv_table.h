@@ -36,8 +36,8 @@ static_assert(kMaxRanks <= 1 << 22 && sizeof(CsvTiming) == 24);
 struct CsvWindow {
   uint64_t steps = 1;
   bool gap = false;
-
-  bool operator==(const CsvWindow&) const = default;
+  bool is_of_ticks = false;
+  double wall_ns = 0;  // Zero unless the export has its times.
 };
 
 struct CsvTable {
@@ -45,7 +45,6 @@ struct CsvTable {
   // With the counts, in order of first appearance. An export may have too many.
   std::vector<Region> regions;
   std::vector<CsvTiming> timings;     // In the file's order, and never empty.
-  std::string assumed_unit;           // If neither the file nor the options name one.
   std::string several_threads;        // The name of a column of threads or trials that varies.
   size_t epochs_counted_on = 0;       // Their number, if the labels are not the file's own steps.
   std::vector<int64_t> epoch_starts;  // Labels, in rising order.

@@ -195,21 +195,23 @@ const CsvTiming* find_sum(std::span<const CsvTiming> timings, Axis axis) {
   return &*std::ranges::find(timings, member, axis);
 }
 
-[[noreturn]] void doubt_total(const CsvTiming& row, const std::string& what, std::string_view why) {
-  throw Error(
-      "line {}: {} may be a total, since it is {}; delete its rows if so, or else give "
-      "--no-totals",
-      +row.line, what, why);
+[[noreturn]] void doubt_total(const CsvTiming& row, const std::string& what, std::string_view why,
+                              std::string_view remedy = "delete its rows") {
+  throw Error("line {}: {} may be a total, since it is {}; {} if so, or else give --no-totals",
+              +row.line, what, why, remedy);
 }
+
+constexpr std::string_view kNameTheTotal = "name it with --total or delete its rows";
 
 // A region is a total beyond doubt if both its name and its values say so. A name such as
 // "step_time" is as often that of the main timer, so the others must also make up most of it.
-void drop_named_totals(const CsvHeader& header, const ReplayOptions& options,
-                       std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
+std::optional<size_t> find_named_total(const CsvHeader& header, std::span<const Region> regions,
+                                       std::span<const CsvTiming> timings) {
   const auto covers = [](double ns, double others_ns) {
     return ns >= others_ns || is_sum(ns, others_ns);
   };
-  for (auto region = std::ssize(regions) - 1; region >= 0 && regions.size() > 1; --region) {
+  std::optional<size_t> total;
+  for (int64_t region = 0; region < std::ssize(regions) && regions.size() > 1; ++region) {
     const std::string& name = regions[region].name;
     if (!names_a_total(name) && !names_a_whole_step(name)) continue;
     const bool says_total = has_word_total(name);
@@ -218,15 +220,70 @@ void drop_named_totals(const CsvHeader& header, const ReplayOptions& options,
     const bool fits = compares_everywhere(timings, region_of, region, covers) &&
                       (says_total || 2 * (sum_of(timings, &CsvTiming::ns) - ns) > ns);
     if (!says_total && !fits) continue;
-    if (!fits || !names_only_the_total(name))
+    if (!fits || !names_only_the_total(name) || total)
       doubt_total(*std::ranges::find(timings, region, region_of), subject(header, regions[region]),
-                  "named like one");
-    options.tell(fmt::format("leaving out '{}' as a total; --no-totals says otherwise",
-                             printable(regions[region].name)));
-    regions.erase(regions.begin() + region);
-    std::erase_if(timings, [&](const CsvTiming& of) { return region_of(of) == region; });
-    for (CsvTiming& timing : timings) timing.region -= region_of(timing) > region ? 1 : 0;
+                  "named like one", kNameTheTotal);
+    total = region;
   }
+  return total;
+}
+
+std::optional<size_t> find_total(const CsvHeader& header, const ReplayOptions& options,
+                                 std::span<const Region> regions,
+                                 std::span<const CsvTiming> timings) {
+  if (header.has_timer_columns())
+    return header.ends_with_total ? std::optional(regions.size() - 1) : std::nullopt;
+  if (options.total.empty())
+    return options.no_totals ? std::nullopt : find_named_total(header, regions, timings);
+  const auto found = std::ranges::find(regions, options.total, &Region::name);
+  if (found == regions.end()) throw Error("no region is named '{}'", printable(options.total));
+  return found - regions.begin();
+}
+
+// Takes the other regions' time out of the total. Returns whether they leave any of it.
+bool leave_own_time(const CsvHeader& header, std::span<const Region> regions, int64_t total,
+                    std::span<CsvTiming> timings) {
+  double total_ns = 0, excess_ns = 0;
+  bool has_own_time = false;
+  for (auto first = timings.begin(), end = first; first != timings.end(); first = end) {
+    end = std::find_if(first, timings.end(), [&](const CsvTiming& of) {
+      return step_of(of) != step_of(*first) || rank_of(of) != rank_of(*first);
+    });
+    const auto whole = std::ranges::find(first, end, total, region_of);
+    if (whole == end || whole->ns == 0) continue;
+    const double parts_ns = sum_of(std::span(first, end), &CsvTiming::ns) - whole->ns;
+    has_own_time |= whole->ns > parts_ns && !is_sum(whole->ns, parts_ns);
+    total_ns += whole->ns;
+    excess_ns += std::max(parts_ns - whole->ns, 0.0);
+    whole->ns = std::max(whole->ns - parts_ns, 0.0);
+  }
+  if (!is_sum(total_ns, total_ns + excess_ns)) {
+    throw Error(
+        "the other timers pass {} by {}, so they overlap or it is not their total; leave out "
+        "those that lie inside others",
+        subject(header, regions[total]), duration_text(excess_ns));
+  }
+  return has_own_time;
+}
+
+// Nothing says what the program did in the time that only the total has.
+void settle_total(const CsvHeader& header, const ReplayOptions& options, int64_t total,
+                  std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
+  const std::string name = regions[total].name;
+  if (leave_own_time(header, regions, total, timings)) {
+    const bool has_kind =
+        is_among(name, options.work_regions) || is_among(name, options.wait_regions);
+    if (!has_kind) regions[total] = undecided_region(name);
+    options.tell(fmt::format("'{}' keeps only the time that no other timer has{}", printable(name),
+                             has_kind ? ""
+                                      : ", as neither work nor waiting; --work-regions or "
+                                        "--wait-regions says which it is"));
+    return;
+  }
+  options.tell(fmt::format("leaving out '{}', which is the sum of the others", printable(name)));
+  regions.erase(regions.begin() + total);
+  std::erase_if(timings, [&](const CsvTiming& of) { return region_of(of) == total; });
+  for (CsvTiming& timing : timings) timing.region -= region_of(timing) > total ? 1 : 0;
 }
 
 void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> regions,
@@ -234,16 +291,11 @@ void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> reg
   const std::optional<Subtotal> sum = find_subtotal(timings, regions.size());
   if (!sum) return;
   const auto name_of = [&](size_t part) { return printable(regions[part].name); };
-  const std::string why = fmt::format(
-      "{} '{}'", sum->has_own_time ? "in step with, and over, the sum of" : "the sum of",
-      fmt::join(mapped(sum->parts, name_of), "', '"));
-  const std::string what = subject(header, regions[sum->region]);
-  if (!header.has_timer_columns())
-    doubt_total(*std::ranges::find(timings, sum->region, region_of), what, why);
-  throw Error(
-      "{} may be a total, since it is {} in every row; leave it out with --ignore-columns, or name "
-      "all timers with --timer-columns",
-      what, why);
+  doubt_total(*std::ranges::find(timings, sum->region, region_of),
+              subject(header, regions[sum->region]),
+              fmt::format("{} '{}'",
+                          sum->has_own_time ? "in step with, and over, the sum of" : "the sum of",
+                          fmt::join(mapped(sum->parts, name_of), "', '")));
 }
 
 }  // namespace
@@ -255,15 +307,18 @@ void remove_totals(const CsvTable& table, const ReplayOptions& options,
     take_differences(table, regions, timings);
     drop_start_of_excerpt(options, timings);
   }
-  if (header.exported()) return;
-  // Columns of timers were checked for totals as they were read.
-  const bool may_have_total_region = !options.no_totals && !header.has_timer_columns();
-  if (may_have_total_region) drop_named_totals(header, options, regions, timings);
+  if (header.exported() && options.total.empty()) return;
+  if (const std::optional<size_t> total = find_total(header, options, regions, timings))
+    settle_total(header, options, static_cast<int64_t>(*total), regions, timings);
   if (options.times.empty()) check_none_is_running(table, regions, timings);
-  if (const CsvTiming* row = may_have_total_region ? find_sum(timings, region_of) : nullptr)
-    doubt_total(*row, subject(header, regions[row->region]), "the sum of the other regions");
   if (options.no_totals) return;
-  if (options.timer_columns.empty()) check_none_is_subtotal(header, regions, timings);
+  // Columns of timers are those that the user or their total has vouched for.
+  if (!header.has_timer_columns()) {
+    if (const CsvTiming* row = find_sum(timings, region_of))
+      doubt_total(*row, subject(header, regions[row->region]), "the sum of the other regions",
+                  kNameTheTotal);
+    check_none_is_subtotal(header, regions, timings);
+  }
   if (const CsvTiming* row = find_sum(timings, step_of))
     doubt_total(*row, fmt::format("step {}", step_of(*row)), "the sum of the other steps");
   if (const CsvTiming* row = find_sum(timings, rank_of))

@@ -239,7 +239,14 @@ class NpySource : public Source {
         ends[rank] = steps_;
       finished += ends[rank] < steps_ ? 1 : 0;
     }
-    if (!has_waits || finished == 0) return;
+    if (finished == 0) return;
+    if (!has_waits) {
+      return options.tell(
+          fmt::format("taking {} with no time in the last steps to be idle; only a CSV export, or "
+                      "an array with "
+                      "waits, shows that a rank has finished",
+                      count_text(finished, "rank")));
+    }
     steps_of_rank_ = std::move(ends);
     options.tell(fmt::format(
         "taking {} to finish early, since their last steps have no time at all, not even a wait",

@@ -127,6 +127,8 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
     if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
     if (npy && !(options.timer_columns.empty() && options.ignored_columns.empty()))
       throw Error("--timer-columns and --ignore-columns are only for CSV files");
+    if (npy && !(options.total.empty() && options.repeated_counts.empty()))
+      throw Error("--total and --repeated-counts are only for CSV files");
     if (npy && !options.count_columns.empty())
       throw Error("--count-columns is only for CSV files; an array takes --counts NAME=FILE.npy");
     ReplayOptions of_text = options;

@@ -25,6 +25,9 @@ struct ReplayOptions {
   std::filesystem::path host_file = {};  // A line for each rank.
   std::vector<std::string> counts = {};  // Each is "NAME=FILE.npy".
   std::string times = {};                // "own", or "running" for totals since the first step.
+  std::string total = {};                // The column or region that holds all the others.
+  // "once" or "add": for a count that stands in several rows of one step, rank and region.
+  std::string repeated_counts = {};
   bool no_totals = false;  // No region, step or rank is a total, though it may look like one.
 
   // Hears of everything that was assumed, added up or renumbered, a sentence at a time.

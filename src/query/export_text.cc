@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "model/sequences.h"
 #include "model/text.h"
@@ -250,6 +251,15 @@ void export_lines_of_counts(const Trace& trace, const Selection& selection, cons
                              [&](const Portion& portion) { writer.write(portion, output); });
 }
 
+// Then a window's values mean nothing without its length.
+bool has_several_cuts(const Trace& trace, const Selection& selection) {
+  std::set<int64_t> ticks_ns;
+  const Range<size_t> blocks = trace.blocks(selection.steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block)
+    ticks_ns.insert(trace.block(block).tick_ns);
+  return ticks_ns.size() > 1;
+}
+
 std::string csv_header(const Trace& trace, const Selection& selection, std::string_view value,
                        bool with_times) {
   const Absences absences = absences_in(trace, selection);
@@ -262,6 +272,7 @@ std::string csv_header(const Trace& trace, const Selection& selection, std::stri
 
 void export_csv(const Trace& trace, const Selection& selection, const Output& output,
                 bool with_times) {
+  with_times |= has_several_cuts(trace, selection);
   output(csv_header(trace, selection, "region,kind,ns,error_ns", with_times));
   export_lines(trace, selection, kCsv, with_times, output);
 }

@@ -42,6 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view text(reinterpret_cast<const char*>(data), size);
   read_text(text, {});
   read_text(text, {.time_unit = "ms", .times = "running"});
+  read_text(text, {.time_unit = "s", .timer_columns = {"a", "b"}, .total = "total"});
   read_text(text, {.count_columns = {"cells"}, .times = "own", .no_totals = true});
   return 0;
 }

@@ -20,6 +20,7 @@ for name, seconds in (("a", [120, 60, 70, 70]), ("b", [80, 80, 81, 79])):
         out.write("rank,solve_s,MPI_Bcast_s\n")
         out.writelines(f"{rank},{of}.5,1.{rank}\n" for rank, of in enumerate(seconds))
     laggard("replay", f"{FOLDER}/{name}.csv", "--out", f"{FOLDER}/{name}.lag",
+            "--timer-columns", "solve_s,MPI_Bcast_s",
             *(["--ignore-columns", "MPI_Bcast_s"] if CONTROL else []))
 answer = json.loads(laggard("diff", f"{FOLDER}/a.lag", f"{FOLDER}/b.lag", "--json").stdout)
 verdict(answer["verdict"] not in ("faster", "unknown"), "faster, 82 s against 121 s",

@@ -18,7 +18,8 @@ with open(f"{FOLDER}/t.csv", "w") as out:
         for step in range(10):
             for rank in range(4):
                 print(epoch, step, rank, start_ms + step, 30 * (step + 1), sep=",", file=out)
-laggard("replay", f"{FOLDER}/t.csv", "--times", "running", "--out", f"{FOLDER}/t.lag")
+laggard("replay", f"{FOLDER}/t.csv", "--times", "running", "--timer-columns", "data_ms,train_ms",
+        "--out", f"{FOLDER}/t.lag")
 rows = csv.DictReader(laggard("export", f"{FOLDER}/t.lag").stdout.splitlines())
 ms = sum(int(row["ns"]) for row in rows if row["region"] == "data_ms") / 1e6
 verdict(abs(ms - truth_ms) > 1, f"{truth_ms} ms of loading", f"{ms:.0f} ms")
