@@ -8,7 +8,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [added_times_of_several_regions_share_a_limit](added_times_of_several_regions_share_a_limit.md): Added times of several regions share one limit.
 - [blocking_between_polls_is_work](blocking_between_polls_is_work.md): A loop of polls that rests in a plain `read` is booked as work.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
-- [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
@@ -1008,6 +1007,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 - [added_times_pass_for_old_samples](added_times_pass_for_old_samples.md): A program that adds its own timers, with one called `other work`, has all its times called estimates.
 - [busy_ranks_in_ticks_all_have_speed_1](busy_ranks_in_ticks_all_have_speed_1.md): In ticks, ranks that never wait all get the speed 1, and their units cost nothing.
+- [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
 - [components_with_own_regions_are_merged](components_with_own_regions_are_merged.md): Components that number their ranks from 0 are merged without a word, if their regions differ.
 - [constant_column_hides_the_threads](constant_column_hides_the_threads.md): A column `program` or `run` before `thread` lets the threads' times be added up.
