@@ -32,7 +32,7 @@ void add_deaths(const Json& events, const std::vector<Region>& regions, StepRang
     if (!block.contains(step - 1)) continue;
     const int64_t ns = death.at("ns");
     endings.deaths = {{ranks_in(death), ns, ns, death.at("region").get<std::string>()}};
-    builder.depart({ranks_in(death), step, true}, std::exchange(endings, {}));
+    builder.depart({ranks_in(death), step, ProcessState::kDied}, std::exchange(endings, {}));
   }
 }
 

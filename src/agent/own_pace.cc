@@ -55,7 +55,7 @@ wire::Pace::Count count_of(const RingStatus& status) {
   count.set_longest_step_ns(own.lengths.longest_ns);
   count.set_program(hash_of_name(status.executable) ^ hash_of_name(status.group));
   count.set_born_ns(own.opened_ns + own.drift_ns);
-  count.set_died(status.state == ProcessState::kDied);
+  count.set_broke_off(broke_off(status.state));
   count.set_entered(own.entered);
   count.set_is_off_steps(own.steps == 0 || busy_since_step(own) >= longer_than_a_step(own));
   count.set_is_overdue(busy_since_step(own).count() >=
@@ -76,10 +76,10 @@ wire::Pace pace_of(const RingStatus& status) {
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
   fewest = *pace.mutable_most() = count_of(status);
-  if (!fewest.died())
+  if (!fewest.broke_off())
     fewest.set_longest_step_ns(std::max(own.lengths.longest_ns, since_step.count()));
   // One that died may have hung first, and then its steps ended when it did.
-  if (!fewest.died() || fewest.is_off_steps()) fewest.set_at_ns(own.known_ns);
+  if (!fewest.broke_off() || fewest.is_off_steps()) fewest.set_at_ns(own.known_ns);
 
   // The next report may be a beat away, in which a crowded ring's ticks would double again.
   const net::Time first_step_patience =

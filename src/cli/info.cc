@@ -126,7 +126,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   if (trace.rests_on_calendars())
     line("Clocks", "some hosts never heard the run's clock, so their ticks may be out of step");
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
-  if (const std::string deaths = query::deaths_text(trace); !deaths.empty()) line("Deaths", deaths);
+  if (const std::string deaths = query::deaths_text(trace); !deaths.empty())
+    line(query::deaths_title(trace), deaths);
   if (const std::string tails = query::tails_text(trace.endings()); !tails.empty())
     line("Tails", tails);
   if (!trace.hang_note().empty())

@@ -106,12 +106,12 @@ Departure to_message(const laggard::Departure& departure) {
   Departure message;
   *message.mutable_ranks() = to_runs(departure.ranks);
   message.set_step(departure.step);
-  message.set_died(departure.died);
+  set_way_of_end(departure.how, message);
   return message;
 }
 
 laggard::Departure from_message(const Departure& message, uint32_t ranks) {
-  return {from_runs(message.ranks(), ranks), message.step(), message.died()};
+  return {from_runs(message.ranks(), ranks), message.step(), way_of_end(message)};
 }
 
 Endings to_message(const laggard::Endings& endings) {
@@ -122,6 +122,7 @@ Endings to_message(const laggard::Endings& endings) {
     some.set_earliest_ns(death.earliest_ns);
     if (death.latest_ns) some.set_span_ns(*death.latest_ns - death.earliest_ns);
     if (death.region) some.set_region(*death.region);
+    some.set_status_unknown(death.status_unknown);
   }
   for (const Tail& tail : endings.tails) *message.add_tails() = message_of(tail);
   for (const Tail& tail : endings.tail_counts) *message.add_tail_counts() = message_of(tail);
@@ -138,7 +139,7 @@ laggard::Endings from_message(const Endings& message, uint32_t ranks) {
     endings.deaths.push_back(
         {from_runs(some.ranks(), ranks), earliest_ns,
          given(some.has_span_ns(), earliest_ns + ns_of(some.span_ns(), kLongestLifeNs)),
-         given(some.has_region(), some.region())});
+         given(some.has_region(), some.region()), some.status_unknown()});
   }
   for (const Endings::Tail& some : message.tails()) endings.tails.push_back(tail_of(some, ranks));
   for (const Endings::Tail& some : message.tail_counts())

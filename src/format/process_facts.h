@@ -23,6 +23,20 @@ void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks);
 Life::End to_message(const LifeEnd& end);
 LifeEnd from_message(const Life::End& message);
 
+inline bool is_of_an_end(Gap::Cause cause) {
+  return cause == Gap::PROCESS_DIED || cause == Gap::PROCESS_ENDED;
+}
+
+// Of a Departure or a Roll::Ahead.
+ProcessState way_of_end(const auto& message) {
+  if (message.status_unknown()) return ProcessState::kEnded;
+  return message.died() ? ProcessState::kDied : ProcessState::kFinished;
+}
+void set_way_of_end(ProcessState how, auto& message) {
+  message.set_died(how == ProcessState::kDied);
+  message.set_status_unknown(how == ProcessState::kEnded);
+}
+
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);
 

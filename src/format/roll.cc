@@ -38,9 +38,24 @@ Ranks from_set(const RankSet& set, uint32_t ranks) {
   return ranges;
 }
 
+Ranks gone_ranks(const Roll& roll, ProcessState how, uint32_t ranks) {
+  if (how == ProcessState::kEnded) return from_set(roll.status_unknown(), ranks);
+  return from_set(how == ProcessState::kDied ? roll.died() : roll.finished(), ranks);
+}
+
+void add_gone_ranks(const Ranks& more, ProcessState how, uint32_t ranks, Roll& roll) {
+  if (more.empty()) return;
+  Ranks all = gone_ranks(roll, how, ranks);
+  append(all, more);
+  RankSet* const set = how == ProcessState::kEnded  ? roll.mutable_status_unknown()
+                       : how == ProcessState::kDied ? roll.mutable_died()
+                                                    : roll.mutable_finished();
+  *set = to_set(merged(std::move(all)));
+}
+
 Ranks gone_ranks(const Roll& roll, uint32_t ranks) {
-  Ranks gone = from_set(roll.finished(), ranks);
-  append(gone, from_set(roll.died(), ranks));
+  Ranks gone;
+  for (const ProcessState how : kWaysToEnd) append(gone, gone_ranks(roll, how, ranks));
   return merged(std::move(gone));
 }
 

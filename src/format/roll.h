@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/trace.pb.h"
+#include "model/life.h"
 #include "model/range.h"
 
 namespace laggard::format {
@@ -17,7 +18,11 @@ inline constexpr char kUnknownRegion[] = "an unknown region";
 RankSet to_set(const std::vector<laggard::RankRange>& ranges);
 std::vector<laggard::RankRange> from_set(const RankSet& set, uint32_t ranks);
 
-// Those that finished or died, without those that are only ahead.
+// Those that have ended in that way, without those that are only ahead.
+std::vector<laggard::RankRange> gone_ranks(const Roll& roll, ProcessState how, uint32_t ranks);
+void add_gone_ranks(const std::vector<laggard::RankRange>& more, ProcessState how, uint32_t ranks,
+                    Roll& roll);
+// In any way.
 std::vector<laggard::RankRange> gone_ranks(const Roll& roll, uint32_t ranks);
 // Zero for an empty one.
 uint64_t digest_of(const Roll& roll);

@@ -307,15 +307,17 @@ class CsvSource final : public Source {
   }
 
   // A death cuts its step short, so that step is a gap. A tick is whole, and then the next is lost.
-  void note_deaths(const std::unordered_set<uint32_t>& in_file, const ReplayOptions& options) {
+  void note_deaths(const std::unordered_map<uint32_t, ProcessState>& in_file,
+                   const ReplayOptions& options) {
     if (in_file.empty() || steps_of_rank_.empty()) return;
     std::set<uint64_t> lost;
-    dies_.resize(ranks_);
+    ways_of_ends_.resize(ranks_, ProcessState::kFinished);
     for (uint32_t rank = 0; rank < ranks_; ++rank) {
       uint64_t& steps = steps_of_rank_[rank];
       // One that was dead before the export's first step has no step to die in.
-      dies_[rank] = in_file.contains(ranks_in_file[rank]) && steps > 0 && steps < steps_;
-      if (!dies_[rank]) continue;
+      const auto dead = in_file.find(ranks_in_file[rank]);
+      if (dead == in_file.end() || steps == 0 || steps >= steps_) continue;
+      ways_of_ends_[rank] = dead->second;
       if (has_step(steps - 1)) lost.insert(steps);
       while (steps > 0 && !has_step(steps - 1)) steps = window_of(steps - 1).steps.first;
     }

@@ -226,7 +226,11 @@ class Reading {
     if (boost::iequals(cell(cells, kKind), "count", std::locale::classic()))
       return take_count(cells, cell(cells, kTime),
                         {label, find_count(cell(cells, kRegion)), rank, line_, 0});
-    if (is_marked(cell(cells, header_.died))) table_.dead_ranks.insert(rank);
+    if (const std::string_view died = cell(cells, header_.died); died == "unknown") {
+      table_.dead_ranks[rank] = ProcessState::kEnded;
+    } else if (is_marked(died)) {
+      table_.dead_ranks[rank] = ProcessState::kDied;
+    }
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     add(cells, {label, column, rank, line_, time(cells, header_.times[0])});
     const std::string_view ran = cell(cells, header_.ran_steps);

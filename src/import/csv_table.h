@@ -50,8 +50,8 @@ struct CsvTable {
   std::vector<int64_t> epoch_starts;  // Labels, in rising order.
   std::map<int64_t, CsvWindow> windows;  // By label.
   std::unordered_map<uint32_t, int64_t>
-      finishing_labels;                     // By rank: the first that it did not run.
-  std::unordered_set<uint32_t> dead_ranks;  // Among those.
+      finishing_labels;                                   // By rank: the first that it did not run.
+  std::unordered_map<uint32_t, ProcessState> dead_ranks;  // Among those, or of unknown status.
 
   HostNames hosts;
   std::unordered_map<uint32_t, uint32_t> host_of_rank;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/block_shape.h"
+#include "model/life.h"
 #include "model/limits.h"
 #include "model/range.h"
 #include "query/trace.h"
@@ -37,7 +38,9 @@ class Source {
     return steps_of_rank_.empty() ? steps_ : steps_of_rank_[rank];
   }
   // Whether it then dies in the next step instead.
-  bool dies(uint32_t rank) const { return !dies_.empty() && dies_[rank]; }
+  ProcessState way_of_end(uint32_t rank) const {
+    return ways_of_ends_.empty() ? ProcessState::kFinished : ways_of_ends_[rank];
+  }
   int64_t largest_ns() const { return largest_ns_; }
   // These two size the rings, whose rows have the regions and then the counts.
   size_t row_values() const { return regions_.size() + counts.size(); }
@@ -62,8 +65,8 @@ class Source {
       : steps_(steps), ranks_(ranks), regions_(std::move(regions)) {}
 
   uint64_t steps_;
-  std::vector<uint64_t> steps_of_rank_;  // Empty if all run to the end. At least one does.
-  std::vector<bool> dies_;               // Empty if none does.
+  std::vector<uint64_t> steps_of_rank_;     // Empty if all run to the end. At least one does.
+  std::vector<ProcessState> ways_of_ends_;  // Empty if all finish.
   uint32_t ranks_;
   std::vector<Region> regions_;
   int64_t largest_ns_ = UINT32_MAX;

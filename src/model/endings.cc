@@ -17,6 +17,7 @@ void add_death(Death& into, const Death& more) {
   into.latest_ns =
       into.latest_ns && more.latest_ns ? std::max(into.latest_ns, more.latest_ns) : std::nullopt;
   if (into.region != more.region) into.region.reset();
+  into.status_unknown |= more.status_unknown;
 }
 
 int64_t saturated_sum(int64_t a, int64_t b) {
@@ -45,7 +46,7 @@ std::vector<Tail> tails_in(bool counts, uint32_t rank, std::span<const Region> t
 std::vector<Death> joined(std::vector<Death> deaths) {
   std::ranges::stable_sort(deaths, {}, &Death::earliest_ns);
   std::vector<Death> events;
-  std::map<std::optional<std::string>, size_t> latest_in;
+  std::map<std::pair<std::optional<std::string>, bool>, size_t> latest_in;
   // The end of the first ones. No death passes it once they are over.
   int64_t first_until_ns = deaths.empty() ? 0 : deaths[0].earliest_ns;
   for (Death& death : deaths) {
@@ -54,7 +55,7 @@ std::vector<Death> joined(std::vector<Death> deaths) {
       latest_in.clear();
     }
     first_until_ns = std::max(first_until_ns, death.latest_ns.value_or(INT64_MAX));
-    const auto found = latest_in.find(death.region);
+    const auto found = latest_in.find({death.region, death.status_unknown});
     if (found != latest_in.end()) {
       Death& event = events[found->second];
       const int64_t reach_ns =
@@ -66,7 +67,7 @@ std::vector<Death> joined(std::vector<Death> deaths) {
         continue;
       }
     }
-    latest_in[death.region] = events.size();
+    latest_in[{death.region, death.status_unknown}] = events.size();
     events.push_back(std::move(death));
   }
   for (Death& event : events) event.ranks = merged(std::move(event.ranks));

@@ -14,13 +14,15 @@
 
 namespace laggard {
 
-// Ranks that died at about one time. In a trace, times are since the run's start.
+// Ranks that died at about one time, or ended then with an unknown status. In a trace, times are
+// since the run's start.
 struct Death {
   std::vector<RankRange> ranks;
   int64_t earliest_ns = 0;             // All of them lived until then.
   std::optional<int64_t> latest_ns{};  // None lived longer. Empty if that is not known.
   // The innermost open region, which is empty if none was. No value if they were in several.
   std::optional<std::string> region{};
+  bool status_unknown = false;  // Of some or all of them, which may therefore not have died.
 
   bool operator==(const Death&) const = default;
 };

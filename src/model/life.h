@@ -10,9 +10,21 @@
 
 namespace laggard {
 
-// An end is known only if the process finished or its agent saw it die. So a process whose host is
-// lost, or whose rows were put aside while it ran, stays kRunning.
-enum class ProcessState : uint8_t { kRunning, kFinished, kDied };
+// Silence proves no end, so a process whose rows were put aside while it ran stays kRunning.
+enum class ProcessState : uint8_t {
+  kRunning,
+  kFinished,  // It told its recorder so, or exited with 0.
+  kDied,      // Its status says that it failed: another number, or a signal.
+  kEnded,     // It is gone, and nobody learnt its status.
+};
+
+inline constexpr ProcessState kWaysToEnd[] = {ProcessState::kFinished, ProcessState::kDied,
+                                              ProcessState::kEnded};
+
+// Whether it has ended, and may have done so in the middle of a step.
+constexpr bool broke_off(ProcessState state) {
+  return state == ProcessState::kDied || state == ProcessState::kEnded;
+}
 
 struct LifeEnd {
   // The mark at which it ended, which holds under any schedule.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/life.h"
 #include "model/range.h"
 
 namespace laggard {
@@ -28,9 +29,10 @@ struct RegionCalls {
 struct Departure {
   std::vector<RankRange> ranks;
   uint64_t step = 0;
-  bool died = false;
+  ProcessState how = ProcessState::kFinished;
   uint64_t lost_steps = 0;  // If the block that told of it is lost, it may be this much earlier.
 
+  bool broke_off() const { return laggard::broke_off(how); }
   bool operator==(const Departure&) const = default;
 };
 
@@ -49,7 +51,7 @@ inline constexpr std::string_view kMpiFinalize = "MPI_Finalize";
 
 // Ranks that were in one region, and in one state, at some moment.
 struct Whereabouts {
-  enum class State : uint8_t { kRunning, kStopped, kDead, kFinished };
+  enum class State : uint8_t { kRunning, kStopped, kDead, kFinished, kEnded };
 
   std::vector<RankRange> ranks;  // Only the lowest, if they are widely scattered.
   uint32_t count = 0;
@@ -63,6 +65,8 @@ struct Whereabouts {
   // that is not known.
   int64_t ended_ms = 0;
 
+  // As in model/life.h.
+  bool broke_off() const { return state == State::kDead || state == State::kEnded; }
   bool operator==(const Whereabouts&) const = default;
 };
 

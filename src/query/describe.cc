@@ -44,7 +44,7 @@ Json describe_departures(const Trace& trace) {
   return mapped(trace.departures(), [](const Departure& departure) -> Json {
     Json facts = {{"ranks", describe_ranks(departure.ranks)},
                   {"step", departure.step},
-                  {"how", departure.died ? "died" : "finished"}};
+                  {"how", name_of(departure.how)}};
     if (departure.lost_steps > 0) facts["earliest_step"] = departure.step - departure.lost_steps;
     return facts;
   });

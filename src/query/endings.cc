@@ -43,6 +43,17 @@ std::vector<Wave> waves_of(const std::vector<Death>& deaths) {
 
 std::string who_of(const Death& death) { return ranks_text(death.ranks, count_of(death.ranks)); }
 
+// "rank 3 died", "rank 4 ended (status unknown)", or both.
+std::string who_ended(const Wave& wave) {
+  std::vector<std::string> parts;
+  for (const ProcessState how : {ProcessState::kDied, ProcessState::kEnded}) {
+    const Wave some = filtered(
+        wave, [&](const Death& of) { return of.status_unknown == (how == ProcessState::kEnded); });
+    if (!some.empty()) parts.push_back(fmt::format("{} {}", who_of(as_one(some)), verb_of(how)));
+  }
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
 bool is_guess(const Death& death, const Trace& trace) {
   return death.region && is_sampled_work(*death.region, trace.regions());
 }
@@ -73,18 +84,18 @@ std::string places_of(const Wave& wave, const Trace& trace) {
 }
 
 // A death in lost steps has no time, but came before those of ranks that ended a later saved step.
-std::vector<RankRange> died_before_timed_deaths(const Trace& trace) {
+std::string ends_before_timed_deaths(const Trace& trace) {
   const auto timed = merged(flattened(mapped(trace.endings().deaths, &Death::ranks)));
   const auto is_timed = [&](const Departure& of) { return !overlap(of.ranks, timed).empty(); };
   const auto next = std::ranges::find_if(trace.departures(), is_timed);
-  if (next == trace.departures().end()) return {};
-  std::vector<RankRange> ranks;
+  if (next == trace.departures().end()) return "";
+  Wave lost;
   for (const Departure& of : std::span(trace.departures().begin(), next)) {
-    if (of.died && of.step < next->step &&
+    if (of.broke_off() && of.step < next->step &&
         std::ranges::any_of(trace.windows({of.step, next->step - of.step}), &Window::saved))
-      append(ranks, of.ranks);
+      lost.push_back({.ranks = of.ranks, .status_unknown = of.how == ProcessState::kEnded});
   }
-  return merged(std::move(ranks));
+  return lost.empty() ? "" : who_ended(lost) + " first, at a time that was lost";
 }
 
 }  // namespace
@@ -94,15 +105,19 @@ std::string deaths_text(const Trace& trace) {
   if (!trace.has_clock()) return "";
   const std::vector<Wave> waves = waves_of(trace.endings().deaths);
   std::vector<std::string> clauses;
-  if (const std::vector<RankRange> first = died_before_timed_deaths(trace); !first.empty())
-    clauses.push_back(ranks_text(first, count_of(first)) + " died first, at a time that was lost");
+  if (std::string first = ends_before_timed_deaths(trace); !first.empty())
+    clauses.push_back(std::move(first));
   for (const Wave& wave : waves) {
     const char* const order = !clauses.empty() ? " later," : waves.size() > 1 ? " first," : "";
     const Death all = as_one(wave);
-    clauses.push_back(fmt::format("{} died{} {}, {}{}", who_of(all), order, place_of(all, trace),
+    clauses.push_back(fmt::format("{}{} {}, {}{}", who_ended(wave), order, place_of(all, trace),
                                   time_of(all), places_of(wave, trace)));
   }
   return fmt::format("{}", fmt::join(clauses, "; "));
+}
+
+std::string_view deaths_title(const Trace& trace) {
+  return std::ranges::any_of(trace.endings().deaths, &Death::status_unknown) ? "Ends" : "Deaths";
 }
 
 std::string tails_text(const Endings& endings) {
@@ -138,7 +153,8 @@ Json describe_deaths(const Trace& trace) {
             {"latest_ns", death.latest_ns ? Json(*death.latest_ns) : Json()},
             {"region", is_inside ? Json(valid_utf8(*death.region)) : Json()},
             {"guess", is_guess(death, trace)},
-            {"several_regions", !death.region}};
+            {"several_regions", !death.region},
+            {"status_unknown", death.status_unknown}};
   });
 }
 

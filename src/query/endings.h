@@ -13,6 +13,8 @@ namespace laggard::query {
 // "rank 2 died first, in solve, at 1:02.345; ranks 0-1,3 died 1.02 s later, in MPI_Allreduce". It
 // calls ranks the first only if the times prove that. Empty if the trace has no time of a death.
 std::string deaths_text(const Trace& trace);
+// For that text: "Deaths", unless some may not have died.
+std::string_view deaths_title(const Trace& trace);
 // "3.00 ms in output, of which rank 0 has 2.00 ms". Empty if no rank has a tail.
 std::string tails_text(const Endings& endings);
 

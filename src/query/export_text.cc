@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "model/sequences.h"
@@ -13,6 +14,7 @@
 #include "query/export.h"
 #include "query/parallel.h"
 #include "query/values.h"
+#include "query/whereabouts.h"
 
 namespace laggard::query {
 namespace {
@@ -25,8 +27,8 @@ constexpr size_t kAmpleLineBytes = 200;
 // Whether a rank is absent from a window, or any rank from any of an export's.
 struct Absences {
   bool any = false;
-  bool by_death = false;
-  uint64_t ran_steps = 0;  // Of a widened window, if it ended inside that.
+  ProcessState how = ProcessState::kFinished;  // Of an export: any way but that, if there is one.
+  uint64_t ran_steps = 0;                      // Of a widened window, if it ended inside that.
 };
 
 // A value's line is its window's text, its rank, its host's and its column's text, the value,
@@ -54,14 +56,16 @@ std::string csv_marks(Absences in_line, Absences in_all) {
   const auto cell = [](bool has_column, bool holds) {
     return !has_column ? "" : holds ? ",1" : ",";
   };
-  return std::string(cell(in_all.by_death, in_line.by_death)) + cell(in_all.any, in_line.any) +
-         cell(in_all.ran_steps > 0, false) +
+  const std::string died = in_line.how == ProcessState::kEnded
+                               ? ",unknown"
+                               : cell(broke_off(in_all.how), broke_off(in_line.how));
+  return died + cell(in_all.any, in_line.any) + cell(in_all.ran_steps > 0, false) +
          (in_line.ran_steps > 0 ? std::to_string(in_line.ran_steps) : "");
 }
 
 std::string json_marks(Absences in_line, Absences /*in_all*/) {
   if (in_line.ran_steps > 0) return fmt::format(R"(,"ran_steps":{})", in_line.ran_steps);
-  return !in_line.any ? "" : in_line.by_death ? R"(,"absent":"died")" : R"(,"absent":"finished")";
+  return in_line.any ? fmt::format(R"(,"absent":"{}")", name_of(in_line.how)) : "";
 }
 
 constexpr Dialect kCsv = {.quote = csv_cell,
@@ -93,10 +97,10 @@ Absences absences_in(const Trace& trace, const Selection& selection) {
   Absences absences;
   for (const Departure& left : trace.departures()) {
     if (left.step < end && !overlap(left.ranks, selection.ranks).empty() &&
-        (!left.died || trace.blocks({left.step, end - left.step}).count > 0)) {
+        (!left.broke_off() || trace.blocks({left.step, end - left.step}).count > 0)) {
       const Window& window = trace.windows({left.step, 1})[0];
       absences.any = true;
-      absences.by_death |= left.died;
+      if (left.broke_off()) absences.how = left.how;
       absences.ran_steps |= window.saved() ? left.step - window.steps.first : 0;
     }
   }
@@ -112,7 +116,7 @@ class LineWriter {
         with_times_(with_times),
         first_rank_(selection.ranks.at(0).first),
         absences_(absences_in(trace, selection)),
-        dies_(trace.ranks()),
+        ways_of_ends_(trace.ranks()),
         columns_(std::move(columns)) {
     const auto add_host = [&](std::string_view name) {
       hosts_.push_back(fmt::format(fmt::runtime(dialect.host), dialect.quote(name)));
@@ -121,7 +125,7 @@ class LineWriter {
     if (hosts_.empty()) add_host("");
     for (const std::string& column : columns_) column_bytes_ += column.size();
     for (const Departure& left : trace.departures()) {
-      for (const uint32_t rank : rank_list(left.ranks)) dies_[rank] = left.died;
+      for (const uint32_t rank : rank_list(left.ranks)) ways_of_ends_[rank] = left.how;
     }
   }
 
@@ -176,15 +180,14 @@ class LineWriter {
     const std::string start =
         fmt::format(fmt::runtime(dialect_.window), window.steps.first, window.steps.count);
     const std::string running = fmt::format(fmt::runtime(dialect_.end), last_cells(window));
-    const std::string finished =
-        fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, false}));
-    const std::string dead =
-        fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, true}));
+    std::map<ProcessState, std::string> absent;
+    for (const ProcessState how : kWaysToEnd)
+      absent[how] = fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, how}));
     std::string row_start, leaving;
     for (size_t row = rows.first; row < rows.end(); ++row) {
       const uint32_t rank = portion.ranks[row % portion.ranks.size()];
       const bool runs = trace_.presence().has(rank, window.steps.first);
-      std::string_view end = runs ? running : dies_[rank] ? dead : finished;
+      std::string_view end = runs ? running : absent[ways_of_ends_[rank]];
       if (runs && !trace_.presence().has(rank, window.steps.end() - 1)) {
         const uint64_t steps = trace_.presence().end_of(rank) - window.steps.first;
         end = leaving =
@@ -223,7 +226,7 @@ class LineWriter {
   bool with_times_;
   uint32_t first_rank_;
   Absences absences_;
-  std::vector<bool> dies_;  // By rank.
+  std::vector<ProcessState> ways_of_ends_;  // By rank.
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
   size_t column_bytes_ = 0;  // Of all of them.
@@ -264,8 +267,9 @@ std::string csv_header(const Trace& trace, const Selection& selection, std::stri
                        bool with_times) {
   const Absences absences = absences_in(trace, selection);
   return fmt::format("first_step,steps,rank,host,{},gap{}{}{}{}\n", value,
-                     with_times ? ",cut,begin_ns,wall_ns" : "", absences.by_death ? ",died" : "",
-                     absences.any ? ",finished" : "", absences.ran_steps > 0 ? ",ran_steps" : "");
+                     with_times ? ",cut,begin_ns,wall_ns" : "",
+                     broke_off(absences.how) ? ",died" : "", absences.any ? ",finished" : "",
+                     absences.ran_steps > 0 ? ",ran_steps" : "");
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ using Ranks = std::vector<RankRange>;
 TEST(Presence, ARankIsAbsentFromItsEndOnHoweverItEnded) {
   Presence presence(8);
   EXPECT_TRUE(presence.all_stay());
-  presence.add({.ranks = {{6, 1}}, .step = 20, .died = true});
+  presence.add({.ranks = {{6, 1}}, .step = 20, .how = ProcessState::kDied});
   presence.add({.ranks = {{2, 2}}, .step = 10});
 
   EXPECT_TRUE(presence.has(2, 9));

@@ -1,6 +1,7 @@
 #include "query/processes.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -73,31 +74,31 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
 }
 
 void Processes::place_the_dead(std::span<const Region> regions) {
-  const auto is_dead = [](const Whereabouts& some) {
-    return some.state == Whereabouts::State::kDead;
-  };
   uint64_t dead = 0;
-  for (const Whereabouts& some : whereabouts_) dead += is_dead(some) ? some.count : 0;
-  std::map<std::string, std::vector<RankRange>> by_region;
+  for (const Whereabouts& some : whereabouts_) dead += some.broke_off() ? some.count : 0;
+  std::map<std::pair<std::string, Whereabouts::State>, std::vector<RankRange>> by_place;
   for (const Death& death : endings().deaths) {
-    append(by_region[death.region.value_or(format::kUnknownRegion)], death.ranks);
+    const auto state =
+        death.status_unknown ? Whereabouts::State::kEnded : Whereabouts::State::kDead;
+    append(by_place[{death.region.value_or(format::kUnknownRegion), state}], death.ranks);
     dead -= count_of(death.ranks);
   }
   if (dead != 0 ||
       std::ranges::count(whereabouts_, format::kUnknownRegion, &Whereabouts::region) == 0)
     return;
   const std::vector<Whereabouts> told = whereabouts_;
-  std::erase_if(whereabouts_, is_dead);
-  for (const auto& [name, ranks] : by_region) {
+  std::erase_if(whereabouts_, std::mem_fn(&Whereabouts::broke_off));
+  for (const auto& [key, ranks] : by_place) {
+    const auto& [name, state] = key;
     const auto region = std::ranges::find(regions, name, &Region::name);
     const Whereabouts place{.ranks = merged(ranks),
                             .count = static_cast<uint32_t>(count_of(ranks)),
-                            .state = Whereabouts::State::kDead,
+                            .state = state,
                             .region = name,
                             .wait = region != regions.end() && region->kind == RegionKind::kWait};
     // Only a leaf that heard them all knows how long they had been there.
     const auto heard = std::ranges::find_if(told, [&](const Whereabouts& some) {
-      return is_dead(some) && some.region == place.region && some.count == place.count;
+      return some.state == place.state && some.region == place.region && some.count == place.count;
     });
     whereabouts_.push_back(heard != told.end() ? *heard : place);
   }
@@ -153,10 +154,9 @@ void Processes::recall_departures(const format::Manifest& manifest, uint32_t ver
   std::vector<RankRange> listed;
   for (const Departure& departure : at_next_step_) append(listed, departure.ranks);
   listed = merged(std::move(listed));
-  for (const bool died : {false, true}) {
-    const format::RankSet& set = died ? ledger.roll().died() : ledger.roll().finished();
-    at_next_step_.push_back(
-        {without(format::from_set(set, ranks_), listed), lost.end(), died, lost.count});
+  for (const ProcessState how : kWaysToEnd) {
+    at_next_step_.push_back({without(format::gone_ranks(ledger.roll(), how, ranks_), listed),
+                             lost.end(), how, lost.count});
   }
 }
 

@@ -50,7 +50,7 @@ std::map<size_t, int64_t> most_work_ns(const Trace& trace, uint64_t step) {
 // lacks most of the work of the step before.
 bool ends_in_output(const Trace& trace) {
   const auto just_left = [&](const Departure& of) {
-    return !of.died && of.step + 1 == trace.steps();
+    return !of.broke_off() && of.step + 1 == trace.steps();
   };
   if (trace.steps() < 2 || std::ranges::none_of(trace.departures(), just_left)) return false;
   std::map<size_t, int64_t> last = most_work_ns(trace, trace.steps() - 1);
@@ -155,7 +155,7 @@ void make_up_for_absence(const Trace& trace, const Selection& selection,
   if (ran_apart(trace, selection.steps.within({0, trace.steps()}))) {
     for (const Departure& departure : trace.departures()) {
       for (const RankRange& ranks : departure.ranks)
-        std::fill_n(is_done.begin() + ranks.first, ranks.count, !departure.died);
+        std::fill_n(is_done.begin() + ranks.first, ranks.count, !departure.broke_off());
     }
   }
   for (size_t place = 0; const uint32_t rank : selection.rank_list()) {

@@ -358,6 +358,7 @@ Tiling Trace::tiling() const { return format::tiling_of(header_); }
 std::string_view Trace::state() const {
   if (!end_) return "unfinished";
   if (end_->how() == format::End::FINISHED) return "finished";
+  if (end_->how() == format::End::STATUS_UNKNOWN) return "ended";
   return end_->how() == format::End::CLOSED ? "closed" : "interrupted";
 }
 

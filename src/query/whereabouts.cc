@@ -27,13 +27,14 @@ bool is_guess(const Whereabouts& some) {
 
 // A launcher ends a job in which one rank has left, so that rank may be why the others died.
 std::string lead_text(const Whereabouts& finished, const std::vector<Whereabouts>& all) {
-  const auto dead = filtered(all, [](const Whereabouts& of) { return of.state == State::kDead; });
+  const auto dead = filtered(all, &Whereabouts::broke_off);
   if (dead.empty() || finished.state != State::kFinished || finished.ended_ms == 0) return "";
   const double lead_ns =
       1e6 * (std::ranges::min(mapped(dead, &Whereabouts::ended_ms)) - finished.ended_ms);
-  return lead_ns > kProvenApartNs && finished.region.empty()
-             ? fmt::format(" first, {} before any died", duration_text(lead_ns))
-             : "";
+  if (lead_ns <= kProvenApartNs || !finished.region.empty()) return "";
+  const bool all_died = std::ranges::count(dead, State::kEnded, &Whereabouts::state) == 0;
+  return fmt::format(" first, {} before any {}", duration_text(lead_ns),
+                     all_died ? "died" : "other ended");
 }
 
 std::string clause(const Whereabouts& some, bool is_replayed, std::span<const Tail> tails) {
@@ -48,13 +49,18 @@ std::string clause(const Whereabouts& some, bool is_replayed, std::span<const Ta
       if (some.region.empty()) return ranks + " finished";
       return fmt::format("{} {} called {}", ranks, verb("has", "have"), printable(some.region));
     case State::kDead:
-      if (is_replayed) return ranks + " died";
+    case State::kEnded: {
+      const std::string who = fmt::format(
+          "{} {}", ranks,
+          verb_of(some.state == State::kDead ? ProcessState::kDied : ProcessState::kEnded));
+      if (is_replayed) return who;
       if (const Whereabouts before = last_long_stay(some, tails); before.region != some.region) {
-        return fmt::format("{} died {}, after waiting {} in {}", ranks, place,
+        return fmt::format("{} {}, after waiting {} in {}", who, place,
                            duration_text(static_cast<double>(before.shortest_ms) * 1e6),
                            printable(before.region));
       }
-      return fmt::format("{} died {}{}", ranks, place, after);
+      return fmt::format("{} {}{}", who, place, after);
+    }
     case State::kStopped:
       return fmt::format("{} {} stopped {}{}", ranks, verb("is", "are"), place, after);
     case State::kRunning:
@@ -82,7 +88,7 @@ std::string place_text(const std::string& region, bool is_guess) {
 }
 
 Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails) {
-  if (some.state != State::kDead || some.wait || some.longest_ms >= kNotableMs) return some;
+  if (!some.broke_off() || some.wait || some.longest_ms >= kNotableMs) return some;
   for (const Tail& tail : tails) {
     const auto own = filtered(tail.longest, [&](const Tail::Part& part) {
       return part.ns >= kNotableMs * 1'000'000 &&
@@ -149,7 +155,7 @@ bool says_anything(const std::vector<Whereabouts>& all) {
 }
 
 Json describe_whereabouts(const std::vector<Whereabouts>& all) {
-  constexpr std::array kStates = {"running", "stopped", "dead", "finished"};
+  constexpr std::array kStates = {"running", "stopped", "dead", "finished", "ended"};
   Json list = Json::array();
   for (const Whereabouts& some : all) {
     list.push_back({{"ranks", describe_ranks(some.ranks)},
@@ -177,11 +183,20 @@ std::string departure_text(const Trace& trace, const Departure& departure) {
            to_text(StepRange{departure.step - departure.lost_steps, departure.lost_steps});
   }
   return fmt::format("{} {} {}", ranks_text(departure.ranks, count_of(departure.ranks)),
-                     departure.died ? "died" : "finished", when);
+                     verb_of(departure.how), when);
 }
 
 Json describe_ranks(const std::vector<RankRange>& ranks) {
   return mapped(ranks, [](RankRange of) { return Json{{"first", of.first}, {"count", of.count}}; });
+}
+
+std::string_view name_of(ProcessState how) {
+  if (how == ProcessState::kEnded) return "ended";
+  return how == ProcessState::kDied ? "died" : "finished";
+}
+
+std::string_view verb_of(ProcessState how) {
+  return how == ProcessState::kEnded ? "ended (status unknown)" : name_of(how);
 }
 
 }  // namespace laggard::query

@@ -42,4 +42,9 @@ nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all)
 std::string departure_text(const Trace& trace, const Departure& departure);
 nlohmann::ordered_json describe_ranks(const std::vector<RankRange>& ranks);
 
+// "finished", "died" or "ended", which is for an unknown status.
+std::string_view name_of(ProcessState how);
+// For people, as in "rank 3 ended (status unknown) after step 7".
+std::string_view verb_of(ProcessState how);
+
 }  // namespace laggard::query

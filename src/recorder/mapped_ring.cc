@@ -29,7 +29,7 @@ class UnreadableRing final : public Ring {
   UnreadableRing(const IndexEntry& entry, Lack why) {
     status_.rank = entry.rank;
     status_.ranks = entry.ranks;
-    status_.state = ProcessState::kDied;
+    status_.state = ProcessState::kEnded;
     status_.unreadable = why;
   }
 
@@ -82,6 +82,15 @@ class KernelProbe final : public ProcessProbe {
     if (place_ && !std::exchange(is_timed_, true)) handles_->time_end(*place_);
   }
   bool has_timed_its_end() override { return has_timed_; }
+  // /proc tells it until the parent has asked, and a handle from then on.
+  std::optional<bool> has_failed() override {
+    if (has_failed_ || !is_visible_) return has_failed_;
+    if (is_seen_to_have_failed(process_)) return has_failed_ = true;
+    // Unless it was found alive, the handle may be of another process with its number.
+    const auto status = place_ && alive_ns_ != 0 ? handles_->wait_status(*place_) : std::nullopt;
+    if (status) has_failed_ = *status != 0;
+    return has_failed_;
+  }
   int64_t pid() override { return is_visible_ ? process_.pid : 0; }
 
  private:
@@ -95,6 +104,7 @@ class KernelProbe final : public ProcessProbe {
   bool ended_ = false;
   bool is_timed_ = false;
   bool has_timed_ = false;
+  std::optional<bool> has_failed_;
 };
 
 // See time_namespaces(7). `process` is a name in /proc.

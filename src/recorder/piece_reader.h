@@ -19,6 +19,7 @@ class PieceReader final : public PieceSource {
   // Looks at the recorder's counters again. One that makes no sense keeps its last value.
   void refresh();
   bool finished() const override { return finished_; }
+  bool has_sound_start() const { return sound_start().has_value(); }
   void note_death() { has_died_ = true; }
   bool ends_within_step() const override {
     return start_.begins_step == 0 || (open_ && open_->header.count > 0);

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -23,6 +24,17 @@ namespace {
 // An agent looks more often than this. If it did not, its thread may not have run either.
 constexpr int64_t kLongestBetweenLooksNs = 3'000'000'000;
 constexpr std::chrono::milliseconds kLongestWaitForThread(100);
+
+// The first version of `pidfd_info` in linux/pidfd.h, which older headers lack.
+struct HandleFacts {
+  static constexpr uint64_t kExit = 1 << 3;
+
+  uint64_t mask = kExit;
+  uint64_t control_group = 0;
+  uint32_t numbers[11] = {};
+  int32_t wait_status = 0;
+};
+static_assert(sizeof(HandleFacts) == 64);
 
 bool watch(const Descriptor& set, const Descriptor& handle, uint64_t place) {
   epoll_event end{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = place}};
@@ -120,6 +132,14 @@ void ProcessHandles::time_end(size_t place) try {
 int64_t ProcessHandles::last_moment_ns(size_t place) const {
   const int64_t end_ns = timer_ ? timer_->end_ns(place) : 0;
   return end_ns - missed_since_ns_[place] <= kLongestBetweenLooksNs ? end_ns : 0;
+}
+
+std::optional<int> ProcessHandles::wait_status(size_t place) const {
+  HandleFacts facts;
+  if (ioctl(handles_[place].get(), _IOWR(0xFF, 11, HandleFacts), &facts) != 0 ||
+      (facts.mask & HandleFacts::kExit) == 0)
+    return std::nullopt;
+  return facts.wait_status;
 }
 
 }  // namespace laggard

@@ -27,6 +27,8 @@ class ProcessHandles {
   void time_end(size_t place);
   // When one that has ended was last alive. Zero unless that thread saw it end.
   int64_t last_moment_ns(size_t place) const;
+  // As waitpid gave it to the parent. Empty until then, and before Linux 6.15.
+  std::optional<int> wait_status(size_t place) const;
 
  private:
   class EndTimer;

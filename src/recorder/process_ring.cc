@@ -201,16 +201,17 @@ class ProcessRing final : public Ring {
 
   // A ring that a kill has left looks the same whether its process hung first or not.
   bool witness() override {
-    if (!has_clock() || ring_->dead_ns != 0) return false;
+    if (ring_->dead_ns != 0) return false;
     if (process_state_ == ProcessState::kRunning) {
       if (pieces_.start().opened_ns == 0) pieces_.refresh();
       const bool ended = process_->has_ended(0) || ring_->finished != 0;
       alive_ns_ = std::max(alive_ns_, process_->alive_ns());
       // That takes a thread, which a quick launch is not worth.
-      if (alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs) process_->time_its_end();
+      if (has_clock() && alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs)
+        process_->time_its_end();
       if (ended) refresh();
     }
-    if (process_state_ == ProcessState::kFinished) return false;
+    if (pieces_.finished() || !has_clock()) return process_state_ == ProcessState::kRunning;
     const int64_t seen_ns = ring_->alive_ns;
     if (seen_ns != witnessed_ns_ && process_->now_ns() - seen_ns < kUnwatchedNs) return true;
     keep_sightings();
@@ -222,7 +223,25 @@ class ProcessRing final : public Ring {
   // A later reader of the ring must date a death as this one does, and cannot see it for itself.
   void keep_sightings() {
     keep(ring_->alive_ns, alive_ns_);
-    if (process_state_ == ProcessState::kDied) keep(ring_->dead_ns, alive_ns_ + doubt_ns_);
+    if (is_left_open()) keep(ring_->dead_ns, alive_ns_ + doubt_ns_);
+  }
+
+  // Its process has ended without closing it, as after a signal or `_exit`.
+  bool is_left_open() const {
+    return process_state_ != ProcessState::kRunning && !pieces_.finished();
+  }
+
+  // The kernel has the last word, and may not tell a later reader of the ring.
+  ProcessState way_of_end() {
+    if (pieces_.finished()) return ProcessState::kFinished;
+    if (ring_->finished != RingHeader::kPlayedDeath) {
+      if (const std::optional<bool> has_failed = process_->has_failed())
+        ring_->note_status(*has_failed);
+    }
+    if (ring_->status == RingHeader::kFailed) return ProcessState::kDied;
+    // Only a sound record of where it ended lets all after that count as zero.
+    const bool has_finished = ring_->status == RingHeader::kExitedWell && pieces_.has_sound_start();
+    return has_finished ? ProcessState::kFinished : ProcessState::kEnded;
   }
 
   void keep_base(int64_t base_ns) {
@@ -275,7 +294,7 @@ class ProcessRing final : public Ring {
 
   // On the ring's clock: no call that began before then can still book time.
   int64_t last_known_ns() const {
-    const bool is_timed = process_state_ == ProcessState::kDied && doubt_ns_ == 0;
+    const bool is_timed = is_left_open() && doubt_ns_ == 0;
     return alive_ns_ + pieces_.start().drift_ns - (is_timed ? 0 : kCallMarginNs);
   }
 
@@ -311,18 +330,17 @@ class ProcessRing final : public Ring {
       pieces_.refresh();
       names_.refresh();
       pieces_.expect_regions(names_.regions());
-      if (ended) process_state_ = ProcessState::kDied;
-      if (pieces_.finished()) process_state_ = ProcessState::kFinished;
+      if (ended || pieces_.finished()) process_state_ = way_of_end();
       const PieceStart& start = pieces_.start();
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
-      if (process_state_ == ProcessState::kDied) note_death();
+      if (is_left_open()) note_death();
       // An agent may go before it has followed the ring, and its successor cannot look back.
       if (has_clock() && alive_ns_ >= ring_->alive_ns && !is_ours_) keep_sightings();
     }
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
     free_settled_pieces();
-    if (has_clock() || process_state_ == ProcessState::kDied) keep_sightings();
+    if (has_clock() || is_left_open()) keep_sightings();
     if (has_clock() && schedule().by_clock()) reach_into_long_call();
   }
 

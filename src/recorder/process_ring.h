@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "recorder/library/layout.h"
 #include "recorder/ring.h"
@@ -23,6 +24,8 @@ class ProcessProbe {
   virtual void time_its_end() {}
   // Whether that was done, so that alive_ns() is the moment of its end.
   virtual bool has_timed_its_end() { return false; }
+  // Of one that has ended, if the kernel says: whether its status is any other than zero.
+  virtual std::optional<bool> has_failed() = 0;
   // Zero if the process cannot be seen from here.
   virtual int64_t pid() = 0;
 };

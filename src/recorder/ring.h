@@ -61,7 +61,7 @@ struct RingStatus {
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t freed_steps = 0;    // So many of its own were released, by this agent or an earlier one.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
-  Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
+  Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as kEnded.
   int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
   std::string_view executable{};  // Its name, after a digest of its file and a slash.
   std::string_view group{};

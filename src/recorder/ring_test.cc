@@ -230,7 +230,7 @@ TEST_F(RingTest, CutOffOrMissingFileIsUnreadable) {
   std::filesystem::resize_file(folder_ / "0.ring", 5000);
   EXPECT_EQ(only_ring()->status().unreadable, Lack::kDamaged);
   std::filesystem::remove(folder_ / "0.ring");
-  EXPECT_EQ(only_ring()->status().state, ProcessState::kDied);
+  EXPECT_EQ(only_ring()->status().state, ProcessState::kEnded);
 }
 
 TEST_F(RingTest, RingOfAnotherReleaseIsNamedAsSuch) {

@@ -39,6 +39,7 @@ class Probe : public ProcessProbe {
   int64_t now_ns() override { return laggard::now_ns; }
   bool has_ended(int64_t /*within_ns*/) override { return last_seen_ns.has_value(); }
   int64_t alive_ns() override { return last_seen_ns.value_or(laggard::now_ns); }
+  std::optional<bool> has_failed() override { return true; }
   int64_t pid() override { return 0; }
 };
 

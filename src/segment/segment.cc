@@ -40,7 +40,7 @@ Segment::Segment(Read read, uint64_t size, std::string name)
   was_sound_ = std::vector<std::atomic<bool>>(head_.processes_size());
   for (stored::Process& process : *head_.mutable_processes()) {
     if (process.life().rank() >= head_.ranks() || head_.ranks() > kMaxRanks ||
-        process.life().state() > static_cast<uint32_t>(ProcessState::kDied) ||
+        process.life().state() > static_cast<uint32_t>(ProcessState::kEnded) ||
         std::cmp_greater_equal(process.table(), head_.tables_size()) ||
         process.calls_size() != process.shortest_call_ns_size() ||
         process.piece_bytes() > UINT32_MAX)

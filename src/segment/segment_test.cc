@@ -32,6 +32,7 @@ class Probe : public ProcessProbe {
   int64_t now_ns() override { return segment::now_ns; }
   bool has_ended(int64_t /*within_ns*/) override { return has_died; }
   int64_t alive_ns() override { return segment::now_ns; }
+  std::optional<bool> has_failed() override { return true; }
   int64_t pid() override { return 0; }
 };
 

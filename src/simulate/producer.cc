@@ -136,9 +136,10 @@ class Producer {
   void record(uint32_t rank, uint64_t step, std::span<const int64_t> row) {
     laggard_recorder*& recorder = recorders_[rank - ranks_.first];
     if (step >= source_.steps_of(rank)) {
-      if (recorder == nullptr || !source_.dies(rank))
+      if (recorder == nullptr || !broke_off(source_.way_of_end(rank)))
         return laggard_recorder_close(std::exchange(recorder, nullptr));
       auto* const dying = reinterpret_cast<Recorder*>(std::exchange(recorder, nullptr));
+      if (source_.way_of_end(rank) == ProcessState::kDied) dying->ring()->note_status(true);
       dying->ring()->finished = RingHeader::kPlayedDeath;
       forget_handle(dying);
       return close_recorder(dying);

@@ -55,4 +55,9 @@ void add_section(wire::Coded& coded, const wire::Task& task, size_t place, std::
 // Answers an inner node's task from its children's results. Throws Error if they do not fit it.
 wire::Result join_results(const wire::Task& task, std::span<wire::Result> children);
 
+// Whether some rank has ended that is not known to have finished.
+inline bool some_broke_off(const wire::Progress& progress) {
+  return progress.died() || progress.some_status_unknown();
+}
+
 }  // namespace laggard::tree

@@ -35,9 +35,8 @@ Canvas::Canvas(const StepBins& across, const LaneBins& down, Measure measure,
       errors_ns_(across.count()),
       bin_mutexes_(across.count()) {
   for (const Departure& left : presence.departures()) {
-    if (!left.died) continue;
-    died_.resize(std::max<size_t>(died_.size(), left.ranks.back().end()));
-    for (const uint32_t rank : query::rank_list(left.ranks)) died_[rank] = true;
+    ways_of_ends_.resize(std::max<size_t>(ways_of_ends_.size(), left.ranks.back().end()));
+    for (const uint32_t rank : query::rank_list(left.ranks)) ways_of_ends_[rank] = left.how;
   }
 }
 
@@ -61,11 +60,8 @@ inline void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell o
   offered.step = step - whole.first;
   if (!presence_.has(offered.rank, step)) {
     if (cell.basis != Evidence::kNone || (cell.absent && cell.rank <= offered.rank)) return;
-    const bool died = offered.rank < died_.size() && died_[offered.rank];
     cell.rank = offered.rank;
-    cell.absent = 1;
-    cell.died = died;
-    return;
+    return cell.set_absent(ways_of_ends_[offered.rank]);
   }
   // A value that loses may yet be the true worst, so its bound counts too.
   if (error_ns > errors_ns_[bin] && error_ns != kUnbounded) errors_ns_[bin] = error_ns;

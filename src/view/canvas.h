@@ -28,6 +28,13 @@ struct Cell {
   uint32_t shared : 1 = 0;    // The estimate is from that rank's own samples or widened window.
   uint32_t absent : 1 = 0;    // It has no value, because its ranks have ended.
   uint32_t died : 1 = 0;      // That is how `rank` ended.
+
+  // A cell without a value has no estimate, so `shared` is free to say that the status is unknown.
+  void set_absent(ProcessState how) {
+    absent = 1;
+    died = how == ProcessState::kDied;
+    shared = how == ProcessState::kEnded;
+  }
 };
 static_assert(sizeof(Cell) == 12);
 
@@ -84,7 +91,7 @@ class Canvas {
   const LaneBins& down_;
   Measure measure_;
   const query::Presence& presence_;
-  std::vector<bool> died_;  // By rank, up to the last that did.
+  std::vector<ProcessState> ways_of_ends_;  // By rank, up to the last that has ended.
   std::vector<Cell> cells_;
   std::vector<float> errors_ns_;
   std::vector<std::mutex> bin_mutexes_;

@@ -86,8 +86,7 @@ std::vector<Whereabouts> notable_whereabouts(const RunState& state) {
   if (trace.ended()) return trace.whereabouts();
   if (is_held_up(trace, state.pulse.whereabouts)) return state.pulse.whereabouts;
   if (!state.pulse.recording) return trace.whereabouts_at_last_block();
-  return filtered(state.pulse.whereabouts,
-                  [](const Whereabouts& of) { return of.state == Whereabouts::State::kDead; });
+  return filtered(state.pulse.whereabouts, &Whereabouts::broke_off);
 }
 
 // The fewest come first.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "format/process_facts.h"
 #include "format/roll.h"
+#include "query/whereabouts.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -22,9 +24,8 @@ std::vector<uint32_t> ranks_in(const std::vector<RankRange>& ranges) {
 void check_departures(const Evidence& evidence) {
   for (const Departure& departure : evidence.trace.presence().departures()) {
     for (const uint32_t rank : ranks_in(departure.ranks)) {
-      require(
-          evidence.processes()[rank].state == (departure.died ? State::kDied : State::kFinished),
-          "rank {} is wrongly said to have {}", rank, departure.died ? "died" : "finished");
+      require(evidence.processes()[rank].way_of_end() == departure.how,
+              "rank {} is wrongly said to have {}", rank, query::verb_of(departure.how));
       const uint64_t steps = evidence.processes()[rank].steps.size();
       require(evidence.scenario.is_timed() || departure.step == steps,
               "rank {} ended after {} steps, not {}", rank, steps, departure.step);
@@ -38,18 +39,22 @@ std::string last_region_of(const Process& process) {
 
 void check_places_of_the_dead(const Evidence& evidence) {
   for (const Whereabouts& some : evidence.trace.whereabouts()) {
-    if (some.state != Whereabouts::State::kDead ||
+    if (!some.broke_off() ||
         (evidence.scenario.short_of_budget && some.region == format::kUnknownRegion))
       continue;
     for (const uint32_t rank : ranks_in(some.ranks)) {
       require(some.region == last_region_of(evidence.processes()[rank]),
               "at the end, rank {} is said to have died in '{}'", rank, some.region);
+      require(
+          evidence.processes()[rank].is_status_told == (some.state == Whereabouts::State::kDead),
+          "at the end, the status of rank {} is wrong", rank);
     }
   }
   for (const query::Window& window : evidence.trace.windows()) {
-    if (window.saved() || window.gap->cause != format::Gap::PROCESS_DIED) continue;
+    if (window.saved() || !format::is_of_an_end(window.gap->cause)) continue;
     for (const uint32_t rank : ranks_in(window.gap->missing)) {
-      require(evidence.processes()[rank].state == State::kDied,
+      require(evidence.processes()[rank].state == State::kDied &&
+                  evidence.processes()[rank].cause_of_its_gap() == window.gap->cause,
               "the gap at step {} says that rank {} died", window.steps.first, rank);
     }
   }
@@ -57,6 +62,8 @@ void check_places_of_the_dead(const Evidence& evidence) {
 
 void check_death(const Evidence& evidence, const Death& death, const Process& process) {
   require(process.state == State::kDied, "rank {} is among the dead", process.rank);
+  require(process.is_status_told || death.status_unknown, "rank {} is said to have died",
+          process.rank);
   const std::string region = last_region_of(process);
   require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
           process.rank, region, death.region.value_or(""));

@@ -58,6 +58,10 @@ class Process::Probe : public ProcessProbe {
     is_timed_ |= process_.scenario_.deaths_are_timed && !process_.has_known_end();
   }
   bool has_timed_its_end() override { return has_timed_; }
+  std::optional<bool> has_failed() override {
+    if (process_.way_of_end() == ProcessState::kEnded) return std::nullopt;
+    return process_.state == State::kDied;
+  }
   int64_t pid() override { return 0; }
 
  private:
@@ -71,6 +75,7 @@ Process::Process(World& world, const Scenario& scenario, const HostClock& clock,
                  Part part)
     : rank(rank), part(std::move(part)), clock(clock), world_(world), scenario_(scenario) {
   if (scenario.has_counts) cells_for_each_ns = (rank + 1) % 4;
+  is_status_told = scenario.deaths_are_timed || rank % 2 == 0;
 }
 
 bool Process::call(const std::function<void()>& record) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "format/trace.pb.h"
 #include "recorder/library/recorder.h"
 #include "recorder/ring.h"
 #include "sim/program.h"
@@ -60,6 +61,16 @@ struct Truth {
   Time seen_dead_at = Time::max() / 2;
   double fullest = 0;  // The largest share of its ring that was ever in use.
 
+  bool is_status_told = true;  // By the kernel.
+  // What a trace may say of its end.
+  ProcessState way_of_end() const {
+    if (state == State::kDied) return is_status_told ? ProcessState::kDied : ProcessState::kEnded;
+    return state == State::kFinished ? ProcessState::kFinished : ProcessState::kRunning;
+  }
+  // Of a step that its death cuts short.
+  format::Gap::Cause cause_of_its_gap() const {
+    return is_status_told ? format::Gap::PROCESS_DIED : format::Gap::PROCESS_ENDED;
+  }
   bool has_known_end() const { return state == State::kFinished || state == State::kDied; }
   // The time that it spent in each region, without additions.
   Values spent_between(int64_t from_ns, int64_t to_ns) const;

@@ -56,7 +56,7 @@ bool is_settled(const std::string& log, uint32_t rank) {
                                [rank](RankRange range) { return range.contains(rank); });
   };
   return trace.ended() || lists(last.ledger().roll().finished()) ||
-         lists(last.ledger().roll().died());
+         lists(last.ledger().roll().died()) || lists(last.ledger().roll().status_unknown());
 }
 
 segment::Origin origin_of(const std::string& run, uint32_t host,

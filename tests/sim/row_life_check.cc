@@ -2,6 +2,7 @@
 // each reason for its lack are known beforehand.
 #include <algorithm>
 
+#include "format/process_facts.h"
 #include "sim/life_check.h"
 #include "sim/violation.h"
 
@@ -63,7 +64,8 @@ class RowLifeCheck final : public LifeCheck {
     const uint64_t steps = process.steps.size();
     if (step < steps) return process.steps[step].dropped ? Cause::RING_FULL : Cause::UNKNOWN;
     if (!process.has_known_end()) return Cause::MISSING;
-    return process.state == State::kDied && step == steps ? Cause::PROCESS_DIED : Cause::UNKNOWN;
+    return process.state == State::kDied && step == steps ? process.cause_of_its_gap()
+                                                          : Cause::UNKNOWN;
   }
 
   // The step's row, or the word that the process has ended before it.
@@ -85,7 +87,7 @@ class RowLifeCheck final : public LifeCheck {
       const Cause::Cause lack = true_lack(process, step);
       if (step < process.steps.size())
         first_ended = std::min(first_ended, process.steps[step].ended_at);
-      is_lacking |= lack == Cause::MISSING || lack == Cause::PROCESS_DIED;
+      is_lacking |= lack == Cause::MISSING || format::is_of_an_end(lack);
       may_have_gone |= may_be_lost(process, step);
       if (lack != gap.cause) continue;
       is_true = true;

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "format/process_facts.h"
 #include "sim/life_check.h"
 #include "sim/violation.h"
 
@@ -58,8 +59,8 @@ class TimedLifeCheck final : public LifeCheck {
     check_cause(window);
     apart_ =
         window.gap->cause == Cause::CLOCKS_APART ? std::optional(apart_of(window)) : std::nullopt;
-    if (window.gap->cause == Cause::PROCESS_DIED) apart_ = unseen_deaths_of(window);
-    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED && !apart_;
+    if (format::is_of_an_end(window.gap->cause)) apart_ = unseen_deaths_of(window);
+    const bool is_of_deaths = format::is_of_an_end(window.gap->cause) && !apart_;
     if (is_of_deaths) charge_to_deaths(window);
     if (!is_of_deaths) next_own_step_.reset();
     follows_death_in_ticks_ = is_of_deaths && follows_tick_;
@@ -374,6 +375,7 @@ class TimedLifeCheck final : public LifeCheck {
   bool is_true_of(const Process& process, Cause::Cause cause) const {
     switch (cause) {
       case Cause::PROCESS_DIED:
+      case Cause::PROCESS_ENDED:
         return process.state == State::kDied &&
                (follows_gap_ || places_[process.rank].ns >= last_step_end_ns(process));
       case Cause::RING_FULL:

@@ -140,7 +140,7 @@ class OddRun {
                                          [](uint64_t end) { return end != UINT64_MAX; }))
       return;
     std::fill_n(&ends_[ranks.first], ranks.count, step);
-    builder_.depart({{ranks}, step, chance(0.2)});
+    builder_.depart({{ranks}, step, chance(0.2) ? ProcessState::kDied : ProcessState::kFinished});
   }
 
   // Adds the waiting of one step, and returns its length.

@@ -235,7 +235,7 @@ void write_ending(const std::filesystem::path& path) {
   const Death death{{{3, 1}}, 150'500'000'000, 150'500'000'000, "solve"};
   query::TraceBuilder({.ranks = 24})
       .depart({{{12, 12}}, 100})
-      .depart({{{3, 1}}, 151, true}, {.deaths = {death}})
+      .depart({{{3, 1}}, 151, ProcessState::kDied}, {.deaths = {death}})
       .add_steps(names, grid, {.gaps = {{150, 1}}})
       .end()
       .write(path);
@@ -246,7 +246,7 @@ void write_hung(const std::filesystem::path& path) {
   const Death death{{{1, 1}}, 8'500'000'000, 8'500'000'000, "output"};
   const Tail output{"output", false, 500'000'000, {{1, 500'000'000}}};
   query::TraceBuilder({.ranks = 3})
-      .depart({{{1, 1}}, 8, true}, {.deaths = {death}, .tails = {output}})
+      .depart({{{1, 1}}, 8, ProcessState::kDied}, {.deaths = {death}, .tails = {output}})
       .note_hang({{"halo", true, 80'000'000'000, {{0, 40'000'000'000}, {2, 40'000'000'000}}}})
       .add_steps({{"output"}}, Grid(8, 1, {0, 3}))
       .end(format::End::CLOSED)

@@ -13,7 +13,7 @@ import { between, holds, parseSpan } from "./span.js";
  *                             all: boolean}} PictureQuery
  * `ns` is NaN if nothing can be read or its ranks have `ended`, and `error_ns` is null for an estimate.
  * @typedef {{ns: number, error_ns: ?number, step: number, rank: number, averaged: boolean,
- *            level: boolean, damaged: boolean, shared: boolean, ended: "" | "Finished" | "Died"}} Cell
+ *            level: boolean, damaged: boolean, shared: boolean, ended: "" | "Finished" | "Died" | "Ended"}} Cell
  */
 
 /** What a cell's value rests on. */
@@ -24,6 +24,10 @@ const RANK_MASK = 0xffffff;
 const BASIS_SHIFT = 24;
 const [AVERAGED, LEVEL, DAMAGED, SHARED] = [1 << 26, 1 << 27, 1 << 28, 1 << 29];
 const [ABSENT, DIED] = [1 << 30, 1 << 31];
+
+/** An absent cell has no estimate, and that bit says that the rank's status is unknown.
+ * @param {number} source */
+const wayOfEnd = (source) => (source & DIED ? "Died" : source & SHARED ? "Ended" : "Finished");
 
 /** @param {string} path @param {PictureQuery} query @param {Query} more */
 const ask = (path, { edges, ...query }, more = {}) =>
@@ -113,8 +117,8 @@ export class Picture {
       averaged: (source & AVERAGED) !== 0,
       level: (source & LEVEL) !== 0,
       damaged: (source & DAMAGED) !== 0,
-      shared: (source & SHARED) !== 0,
-      ended: source & DIED ? "Died" : source & ABSENT ? "Finished" : "",
+      shared: (source & (SHARED | ABSENT)) === SHARED,
+      ended: source & ABSENT ? wayOfEnd(source) : "",
     };
   }
 

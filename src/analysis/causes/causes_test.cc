@@ -212,7 +212,7 @@ TEST(Causes, ARankThatFinishedMakesNoOtherOverloaded) {
 TEST(Causes, TheTimeAfterADeathIsNoCostOfImbalance) {
   const auto work = [](size_t step, uint32_t rank) { return rank < 2 && step >= 64 ? 0 : 50; };
   const Program program = Program(4).add({"work"}, work);
-  const Answer answer(program.trace(program.builder().depart({{{0, 2}}, 64, true})));
+  const Answer answer(program.trace(program.builder().depart({{{0, 2}}, 64, ProcessState::kDied})));
   EXPECT_THAT(headline(answer.report), HasSubstr("25% lost with processes that died"));
   EXPECT_THAT(headline(answer.report), Not(HasSubstr("finish")));
 }

@@ -36,7 +36,7 @@ int64_t hung_for_ns(const Places& all) {
 
 // The run has outlived those that died before its last saved step, whatever they were doing.
 bool is_outlived(const query::Trace& trace, const Series& series, const Whereabouts& some) {
-  return some.state == State::kDead &&
+  return some.broke_off() &&
          trace.presence().end_of(some.ranks) < series.moments.back().steps.end();
 }
 
@@ -114,8 +114,7 @@ bool still_move(const Places& all) {
 bool moved_to_the_end(const query::Trace& trace) {
   return still_move(filtered(trace.whereabouts(), [&](const Whereabouts& of) {
     const auto life = trace.when({0, trace.end_of(of.ranks)});
-    return of.state != State::kDead ||
-           (life && trace.elapsed_ns() - life->end() < kLeastHangMs * kNsPerMs);
+    return !of.broke_off() || (life && trace.elapsed_ns() - life->end() < kLeastHangMs * kNsPerMs);
   }));
 }
 

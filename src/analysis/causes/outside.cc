@@ -13,7 +13,7 @@ std::vector<uint32_t> finished_by(const query::Trace& trace, uint64_t step,
                                   std::span<const uint32_t> ranks) {
   std::vector<uint32_t> finished;
   for (const Departure& departure : trace.departures()) {
-    if (departure.step <= step && !departure.died)
+    if (departure.step <= step && !departure.broke_off())
       std::ranges::set_intersection(rank_list(departure.ranks), ranks,
                                     std::back_inserter(finished));
   }
@@ -141,7 +141,7 @@ std::optional<Finding> find_running_on(const query::Trace& trace, const Series& 
   size_t finished = 0;
   for (const Departure& departure : trace.departures()) {
     const size_t count =
-        departure.died ? 0 : count_of(overlap(departure.ranks, query::ranges_of(ranks)));
+        departure.broke_off() ? 0 : count_of(overlap(departure.ranks, query::ranges_of(ranks)));
     finished += count;
     const size_t moment = series.moment_from(departure.step);
     if (moment == 0 || moment == walls_ns.size() || finished == ranks.size()) continue;

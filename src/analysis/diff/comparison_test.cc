@@ -45,7 +45,7 @@ TEST(Diff, RanksThatDiedDoNotLowerTheMeanWork) {
   const query::Trace whole = trace_of(kCalm.grid());
   const query::Trace with_deaths =
       query::TraceBuilder({.ranks = 32, .tile_ranks = 16}, 32, {.has_clock = false})
-          .depart({{{0, 16}}, 64, true})
+          .depart({{{0, 16}}, 64, ProcessState::kDied})
           .add_steps(Model::regions(), halved, {})
           .end()
           .open();

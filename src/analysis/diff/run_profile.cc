@@ -125,7 +125,7 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     const double running = query::ranks_by_steps(trace, row.steps, group, tallies, index);
     // A rank that has finished counts as idle. One that died has no time that could be compared.
     const double dead = sum_of(trace.departures(), [&](const Departure& of) -> double {
-      if (!of.died || of.step > row.steps.first) return 0;
+      if (!of.broke_off() || of.step > row.steps.first) return 0;
       return count_of(group ? overlap(of.ranks, trace.groups()[*group].ranks) : of.ranks);
     });
     const auto sums_of = [&](const Tally& of) {
@@ -179,7 +179,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
   const uint64_t end = only ? trace.end_of(peers) : trace.steps();
   const bool group_finished =
       end < trace.steps() && std::ranges::none_of(trace.departures(), [&](const Departure& of) {
-        return of.died && !overlap(of.ranks, peers).empty();
+        return of.broke_off() && !overlap(of.ranks, peers).empty();
       });
   reaches_end = selected.end() == end;
   cut_short =

@@ -218,7 +218,7 @@ std::vector<std::string> notes(const Report& report) {
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;
-    const bool notable = departure.died
+    const bool notable = departure.broke_off()
                              ? trace.whereabouts().empty() || departure.step + 1 < steps.end()
                              : departure.step + kLeastExcess * steps.count + 1 < steps.end();
     if (notable && departure.step < steps.end() && departures.size() <= kMostListed)

@@ -192,7 +192,7 @@ struct Writer {
         return fmt::format(
             "{} ran on for {}{} after the others had {}, {}.{}", who,
             finding.staggered ? "up to " : "", lost,
-            std::ranges::any_of(trace.departures(), &Departure::died) ? "ended" : "finished",
+            std::ranges::any_of(trace.departures(), &Departure::broke_off) ? "ended" : "finished",
             when(),
             place.empty() && most.empty()
                 ? ""

@@ -175,7 +175,7 @@ void book_deaths(Report& report) {
   const Series& series = report.series;
   const std::vector<RankRange> all = {{0, report.trace.ranks()}};
   double ns = 0;
-  for (const Departure& departure : filtered(report.trace.departures(), &Departure::died)) {
+  for (const Departure& departure : filtered(report.trace.departures(), &Departure::broke_off)) {
     const auto after = std::span(series.moments).subspan(series.moment_from(departure.step));
     ns += sum_of(after, &Moment::wall_ns) *
           count_of(overlap(departure.ranks,

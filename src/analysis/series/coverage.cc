@@ -33,6 +33,8 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
   if (!trace.ended()) {
     sentences.emplace_back(
         "The run is unfinished: it is still going, or was killed and not closed.");
+  } else if (trace.end()->how() == format::End::STATUS_UNKNOWN) {
+    sentences.emplace_back("The status of some processes is unknown, so they may have failed.");
   } else if (trace.end()->how() != format::End::FINISHED) {
     const auto count = [&](Whereabouts::State state) -> uint32_t {
       return sum_of(trace.whereabouts(),

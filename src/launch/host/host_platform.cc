@@ -237,7 +237,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
         set.seen.set_alive_ns(std::max(set.seen.alive_ns(), alive_ns));
       }
       if (status.state == ProcessState::kRunning) break;
-      if (status.state == ProcessState::kDied) set.seen.set_has_deaths(true);
+      if (broke_off(status.state)) set.seen.set_has_deaths(true);
     }
     set.seen.set_running(!set.running.empty());
     if (set.seen.awaits_master_addresses()) look_up_master(set.seen);

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "format/process_facts.h"
 #include "model/text.h"
 #include "query/trace.h"
 
@@ -113,7 +114,7 @@ void Warnings::add_gap(const Prober& prober, std::vector<std::string>& due) {
   query::Gap gap;
   gap.cause = root->last_gap().cause();
   // Any other cause may last, and is told only once.
-  const bool is_one_step = gap.cause == format::Gap::PROCESS_DIED && root->last_gap().steps() == 1;
+  const bool is_one_step = format::is_of_an_end(gap.cause) && root->last_gap().steps() == 1;
   const uint64_t step = root->last_gap().first_step();
   due.push_back(
       is_one_step ? fmt::format("step {} is lost: {}", step, gap.explanation())

@@ -19,6 +19,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
@@ -193,9 +194,11 @@ struct OpenPiece {
 };
 
 struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
-  // No stray write is likely to leave these. The second is for a replay of a rank that died.
+  // No stray write is likely to leave these. The second is for a replay of a rank that broke off.
   static constexpr uint32_t kFinished = 0xf1415ed0;
   static constexpr uint32_t kPlayedDeath = 0xdead9a7e;
+  static constexpr uint32_t kExitedWell = 0x0e817ed0;
+  static constexpr uint32_t kFailed = 0xfa11ed01;
 
   RingShape shape;
 
@@ -214,6 +217,8 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   uint8_t is_handle;
   std::atomic<uint8_t> is_locked;  // See ring_lock.h.
   uint32_t own_sum_steps;          // See Options. Zero before release 1.4.1.
+  // kExitedWell or kFailed, from the process as it exits, or from whoever the kernel told later.
+  std::atomic<uint32_t> status;
 
   // The agent writes these. The process's steps below `released` are of no more use.
   alignas(64) std::atomic<uint64_t> released;
@@ -231,7 +236,10 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   // For each level, the position after the last piece that was cut at it.
   alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];
   alignas(64) OpenPiece open;
+
+  void note_status(bool has_failed) { status.store(has_failed ? kFailed : kExitedWell); }
 };
+static_assert(offsetof(RingHeader, released) == offsetof(RingHeader, steps) + 64);
 static_assert(std::atomic<uint64_t>::is_always_lock_free);
 
 // One region's or count's part of the open piece. A count has only `added_ns`, which is its number.

@@ -2,15 +2,23 @@
 
 #include <link.h>
 #include <pthread.h>
+#include <semaphore.h>
 
+#include <atomic>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "recorder/library/c_library.h"
 
 // glibc calls the handler with the status of exit, or with zero when its object is unloaded.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*)(void*), void*, void*) noexcept;
+
+// Like that, but the handler runs as its thread ends or calls exit, before all others.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] int __cxa_thread_atexit_impl(void (*)(void*), void*,
+                                                                       void*);
 
 // A program that is linked statically has none.
 #pragma weak _DYNAMIC
@@ -24,6 +32,8 @@ bool (*recording_goes_on)() = nullptr;  // Null once the finish cannot wait.
 bool is_put_off = false;
 void (*finish_after_exit)() = nullptr;
 bool is_exit_good = false;
+bool are_destructors_running = false;
+constinit std::atomic<void (*)(bool)> status_notes[2] = {};
 pid_t process = 0;
 pthread_key_t threads_end;
 bool has_key = false;
@@ -38,13 +48,14 @@ void call_alone(void (*function)()) {
 }
 
 void at_exit(int status, void* /*unused*/) {
-  if (status != 0) return;
+  if (status != 0) return tell_status(status);
   is_put_off = recording_goes_on != nullptr && recording_goes_on();
   if (!is_put_off) call_alone(finish_recording);
 }
 
 // A handler that is added now runs after the destructors of all objects.
 [[gnu::destructor]] void finish_last() {
+  are_destructors_running = true;
   recording_goes_on = nullptr;
   if (is_put_off && on_exit(at_exit, nullptr) != 0) at_exit(0, nullptr);
 }
@@ -56,7 +67,10 @@ void at_exit(int status, void* /*unused*/) {
     finish_after_exit();
 }
 
-void note_exit(int status, void* /*unused*/) { is_exit_good = status == 0; }
+void note_exit(int status, void* /*unused*/) {
+  is_exit_good = status == 0;
+  if (!is_exit_good) tell_status(status);
+}
 
 #ifdef LAGGARD_STATIC
 const char* file_name(const char* path) {
@@ -93,10 +107,42 @@ bool is_after_a_dlopen() {
   return false;
 }
 
+template <typename Function>
+auto as_handler(Function* function) {
+  return reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(function));
+}
+
+// Is posted when the main thread calls exit. It and its handler, which is the C library's, outlive
+// the plug-in. A handler of our own would keep that from being unloaded.
+sem_t* exit_of_main_thread = nullptr;
+
+bool is_main_thread() { return syscall(SYS_gettid) == getpid(); }
+
+void watch_exit_of_main_thread() {
+  if (exit_of_main_thread != nullptr || !is_main_thread()) return;
+  auto* const sign = static_cast<sem_t*>(std::malloc(sizeof(sem_t)));
+  if (sign == nullptr || sem_init(sign, 0, 0) != 0) return std::free(sign);
+  __cxa_thread_atexit_impl(as_handler(&sem_post), sign, sign);
+  exit_of_main_thread = sign;
+}
+
+// A plug-in's handlers run with its destructors if it is unloaded, or if they are older than main.
+// They are then told zero, which says nothing if the process is exiting. Its status decides then.
+bool is_status_hidden() {
+  int posted = 0;
+  return are_destructors_running && exit_of_main_thread != nullptr &&
+         sem_getvalue(exit_of_main_thread, &posted) == 0 && posted > 0;
+}
+
 // A handler of on_exit would outlive its code.
-void watch_exit_from_plug_in(void (*handler)(void*, int status)) {
-  __cxa_atexit(reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(handler)), nullptr,
-               &__dso_handle);
+template <void (*kHandler)(int status, void*)>
+void watch_exit_from_plug_in() {
+  watch_exit_of_main_thread();
+  void (*const handler)(void*, int) = [](void* unused, int status) {
+    if (!is_status_hidden()) kHandler(status, unused);
+    if (std::exchange(has_key, false)) pthread_key_delete(threads_end);
+  };
+  __cxa_atexit(as_handler(handler), nullptr, &__dso_handle);
 }
 #endif
 
@@ -116,10 +162,20 @@ bool is_in_plug_in() {
 void after_good_exit(void (*finish)()) {
   finish_after_exit = finish;
 #ifdef LAGGARD_STATIC
-  if (is_in_plug_in())
-    return watch_exit_from_plug_in([](void* unused, int status) { note_exit(status, unused); });
+  if (is_in_plug_in()) return watch_exit_from_plug_in<note_exit>();
 #endif
   on_exit(note_exit, nullptr);
+}
+
+void watch_status(Recorders whose, void (*note)(bool has_failed)) {
+  status_notes[static_cast<size_t>(whose)] = note;
+}
+
+void tell_status(int status) {
+  constexpr int kBitsOfStatus = 0xff;
+  for (void (*const note)(bool) : status_notes) {
+    if (note != nullptr) note((status & kBitsOfStatus) != 0);
+  }
 }
 
 void review_exit() {
@@ -134,12 +190,7 @@ void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)()) {
       pthread_key_create(&threads_end, [](void* /*unused*/) { call_alone(leave_recording); }) == 0;
   if (has_key) pthread_setspecific(threads_end, &threads_end);
 #ifdef LAGGARD_STATIC
-  if (is_in_plug_in()) {
-    return watch_exit_from_plug_in([](void* /*unused*/, int status) {
-      at_exit(status, nullptr);
-      if (has_key) pthread_key_delete(threads_end);
-    });
-  }
+  if (is_in_plug_in()) return watch_exit_from_plug_in<at_exit>();
 #endif
   recording_goes_on = goes_on;
   on_exit(at_exit, nullptr);

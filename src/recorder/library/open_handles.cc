@@ -51,6 +51,18 @@ void finish_all() {
   pthread_mutex_unlock(&changes);
 }
 
+template <bool kHasFailed>
+void note_status(Recorder& handle) {
+  if (handle.is_ours()) handle.ring()->note_status(kHasFailed);
+}
+
+// It never waits, since a signal's handler may be calling.
+void note_status_of_all(bool has_failed) {
+  if (getpid() != process || pthread_mutex_trylock(&changes) != 0) return;
+  has_failed ? for_each_handle<note_status<true>>() : for_each_handle<note_status<false>>();
+  pthread_mutex_unlock(&changes);
+}
+
 }  // namespace
 
 bool note_open_handle(Recorder* handle) {
@@ -64,6 +76,7 @@ bool note_open_handle(Recorder* handle) {
       changes = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
     });
     after_good_exit(finish_all);
+    watch_status(Recorders::kHandles, note_status_of_all);
   });
   pthread_mutex_lock(&changes);
   const bool is_noted = tsearch(handle, &handles, compare) != nullptr;

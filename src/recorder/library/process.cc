@@ -28,17 +28,24 @@ std::optional<ProcStat> read_proc_stat(const char* path) {
   constexpr int kParent = 4;
   constexpr int kThreads = 20;
   constexpr int kStart = 22;
+  constexpr int kExitCode = 52;
+  bool has_start = false;
   for (int number = kState; field != nullptr && (field = std::strchr(field, ' ')) != nullptr;
        ++number) {
     ++field;
     if (number == kState) stat.state = *field;
     if (number == kParent) std::from_chars(field, std::end(text), stat.parent);
     if (number == kThreads) std::from_chars(field, std::end(text), stat.threads);
-    if (number == kStart &&
-        std::from_chars(field, std::end(text), stat.start_ticks).ec == std::errc{})
-      return stat;
+    if (number == kStart)
+      has_start = std::from_chars(field, std::end(text), stat.start_ticks).ec == std::errc{};
+    if (number == kExitCode) std::from_chars(field, std::end(text), stat.exit_code);
   }
-  return std::nullopt;
+  return has_start ? std::optional(stat) : std::nullopt;
+}
+
+// A main thread that left early looks like a zombie while the other threads run on.
+bool is_zombie(const ProcStat& stat) {
+  return (stat.state == 'Z' || stat.state == 'X') && stat.threads <= 1;
 }
 
 }  // namespace
@@ -67,9 +74,13 @@ bool has_ended(const ProcessId& process) {
   const std::optional<ProcStat> stat = read_proc_stat(process.pid);
   // The file may only be hidden from us, or we may be out of descriptors.
   if (!stat) return kill(static_cast<pid_t>(process.pid), 0) != 0 && errno == ESRCH;
-  // A main thread that left early looks like a zombie while the other threads run on.
-  const bool zombie = (stat->state == 'Z' || stat->state == 'X') && stat->threads <= 1;
-  return zombie || stat->start_ticks != process.start_ticks;
+  return is_zombie(*stat) || stat->start_ticks != process.start_ticks;
+}
+
+bool is_seen_to_have_failed(const ProcessId& process) {
+  const std::optional<ProcStat> stat = read_proc_stat(process.pid);
+  return stat && stat->start_ticks == process.start_ticks && is_zombie(*stat) &&
+         stat->exit_code != 0;
 }
 
 }  // namespace laggard

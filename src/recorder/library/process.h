@@ -23,6 +23,7 @@ struct ProcStat {
   int parent = 0;
   int threads = 0;
   uint64_t start_ticks = 0;
+  int exit_code = 0;  // Of a zombie, as waitpid gives it. Zero also if it is hidden from us.
 
   bool is_stopped() const { return state == 'T'; }
 };
@@ -32,5 +33,7 @@ std::optional<ProcStat> read_proc_stat(int64_t pid);
 
 // True only when it is certain. A zombie has ended; a process in another container may not have.
 bool has_ended(const ProcessId& process);
+// True only while it is a zombie.
+bool is_seen_to_have_failed(const ProcessId& process);
 
 }  // namespace laggard

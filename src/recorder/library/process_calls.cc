@@ -33,6 +33,7 @@ asm(R"(
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<Recorder*> threads_recorder =
     nullptr;
 std::atomic<std::atomic<Recorder*>*> recording_threads = nullptr;  // That one's.
+pid_t recording_process = 0;
 
 Recorder* own_recorder() { return threads_recorder.load(std::memory_order_relaxed); }
 
@@ -142,6 +143,14 @@ void finish() {
     std::fprintf(stderr, "laggard: %s\n", text);
 }
 
+// A child of vfork has its parent's variables.
+void note_status(bool has_failed) {
+  std::atomic<Recorder*>* const threads = recording_threads;
+  Recorder* const recorder = threads != nullptr ? threads->load() : nullptr;
+  if (recorder != nullptr && getpid() == recording_process)
+    recorder->ring()->note_status(has_failed);
+}
+
 void report_failure(int result) {
   const int reason = errno;
   const bool system = result == LAGGARD_SYSTEM;
@@ -171,9 +180,11 @@ int start(const laggard_options& options) {
   regions = &recorder->regions();
   open_piece = &recorder->open_piece();
   threads_recorder = recorder;
+  recording_process = getpid();
   recording_threads = &threads_recorder;
   stage = Stage::kRecording;
   watch_ends(leave_to_exit, finish, is_timed_by_tool);
+  watch_status(Recorders::kOfProcess, note_status);
   return LAGGARD_OK;
 }
 

@@ -19,6 +19,10 @@ namespace {
 // A row that is lost for good outweighs one that may yet come. But a ring is most likely full
 // because of the wait for that one.
 bool outweighs(format::Gap::Cause cause, format::Gap::Cause other) {
+  // An end of unknown status comes just after a death.
+  if (cause == format::Gap::PROCESS_ENDED)
+    return other > format::Gap::PROCESS_DIED && other != cause;
+  if (other == format::Gap::PROCESS_ENDED) return cause <= format::Gap::PROCESS_DIED;
   const auto [first, second] = std::minmax(cause, other);
   return first == format::Gap::RING_FULL && second == format::Gap::MISSING ? cause > other
                                                                            : cause < other;

@@ -16,7 +16,7 @@ namespace {
 
 using Listed = HeardProcess::Listed;
 using Ranks = std::vector<RankRange>;
-using Departures = std::map<std::pair<uint64_t, bool>, Ranks>;  // By step, and whether they died.
+using Departures = std::map<std::pair<uint64_t, ProcessState>, Ranks>;  // By step and way.
 
 int64_t span(int64_t ns) { return std::clamp<int64_t>(ns, 0, kLongestLifeNs); }
 
@@ -26,7 +26,8 @@ Death death_of(RankRange own, const HeardProcess& process) {
   return {.ranks = {own},
           .earliest_ns = ns,
           .latest_ns = end.has_doubt_ns() ? std::optional(ns + span(end.doubt_ns())) : std::nullopt,
-          .region = std::string(process.open() ? process.open()->whole() : "")};
+          .region = std::string(process.open() ? process.open()->whole() : ""),
+          .status_unknown = process.state == wire::Rows::ENDED};
 }
 
 // Ranks that reach equally far share one note, with the latest of their marks.
@@ -34,11 +35,10 @@ class AheadNotes {
  public:
   void add(RankRange own, const HeardProcess& process) {
     const format::Life::End& end = *process.end;
-    const bool died = process.state == wire::Rows::DIED;
-    auto& [note, ranks] =
-        notes_[{process.recorded, died, process.has_tail, process.has_long_tail, end.has_ns()}];
+    auto& [note, ranks] = notes_[{process.recorded, process.how(), process.has_tail,
+                                  process.has_long_tail, end.has_ns()}];
     ranks.push_back(own);
-    note.set_died(died);
+    format::set_way_of_end(process.how(), note);
     note.set_has_tail(process.has_tail);
     note.set_has_long_tail(process.has_long_tail);
     note.set_own_steps(std::max(note.own_steps(), end.own_steps()));
@@ -54,7 +54,8 @@ class AheadNotes {
   }
 
  private:
-  std::map<std::tuple<uint64_t, bool, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>>
+  std::map<std::tuple<uint64_t, ProcessState, bool, bool, bool>,
+           std::pair<format::Roll::Ahead, Ranks>>
       notes_;
 };
 
@@ -106,13 +107,12 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
         !process.was_heard_from_segment && process.open_region != kUnknownPlace)
       ends.set_last_departure_ns(std::max(ends.last_departure_ns(), process.reported_ns));
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
-    const bool died = process.state == wire::Rows::DIED;
     if (task.census().is_last() || process.is_over_by(tile.steps.end())) {
       LAGGARD_EXPECT(rows_fit_life(tile, own.first - tile.ranks.first));
       // The steps since its end may have been given up before anyone heard of that.
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
-      departures[{step, died}].push_back(own);
+      departures[{step, process.how()}].push_back(own);
       if (process.end) {
         // The end of a process without ticks has no time of its own.
         const int64_t ns =
@@ -133,9 +133,10 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     }
     if (process.listed != Listed::kNot) continue;
     ends.set_launch(ends.launch() + process.opened_unix_ns);
-    if (!died && process.opened_ns && process.end->has_ns())
+    if (!process.broke_off() && process.opened_ns && process.end->has_ns())
       endings.last_finish_ns = std::max(endings.last_finish_ns, death_of(own, process).earliest_ns);
-    if (died) (process.opened_ns ? endings : by_calendar).deaths.push_back(death_of(own, process));
+    if (process.broke_off())
+      (process.opened_ns ? endings : by_calendar).deaths.push_back(death_of(own, process));
   }
   write(departures, ends);
   ahead.write(ends);
@@ -149,7 +150,8 @@ void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
   Departures departures;
   for (const wire::Ends* part : {&std::as_const(into), &higher}) {
     for (const format::Departure& some : part->departures())
-      append(departures[{some.step(), some.died()}], format::from_runs(some.ranks(), ranks));
+      append(departures[{some.step(), format::way_of_end(some)}],
+             format::from_runs(some.ranks(), ranks));
   }
   write(departures, into);
   into.mutable_ahead()->MergeFrom(higher.ahead());

@@ -54,6 +54,20 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
   }
 }
 
+State state_of(const HeardProcess& process) {
+  switch (process.how()) {
+    case ProcessState::kFinished:
+      return State::kFinished;
+    case ProcessState::kDied:
+      return State::kDead;
+    case ProcessState::kEnded:
+      return State::kEnded;
+    case ProcessState::kRunning:
+      break;
+  }
+  return process.stopped ? State::kStopped : State::kRunning;
+}
+
 void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
@@ -64,10 +78,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
   if (process.is_recalled && !finished) place.region = format::kUnknownRegion;
   place.wait = finalizes || open.kind == RegionKind::kWait;
   place.is_sampled = open.is_sampled_work();
-  const State living = process.stopped ? State::kStopped : State::kRunning;
-  place.state = finished                            ? State::kFinished
-                : process.state == wire::Rows::DIED ? State::kDead
-                                                    : living;
+  place.state = state_of(process);
   place.shortest_ms = place.longest_ms =
       finished || process.is_recalled ? 0 : static_cast<int64_t>(process.open_for_ms);
   place.ended_ms = process.end && process.opened_ns ? net::Time(end_ns_of(process)) / 1ms : 0;
@@ -83,7 +94,8 @@ void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& prog
     own.ranks = {{rank++, 1}};
     locate(process, own);
     const bool is_seen = process.is_in_touch(now) && process.open_region != kUnknownPlace;
-    if (is_seen || process.state != wire::Rows::RUNNING) add_place(places, own);
+    if (process.state == wire::Rows::RUNNING ? is_seen : process.has_known_end())
+      add_place(places, own);
   }
   keep_most_telling(std::move(places), progress);
 }

@@ -37,7 +37,8 @@ format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
   if (state != wire::Rows::RUNNING && step >= recorded) {
     if (unreadable != Lack::kNone) return cause_of(unreadable);
     const bool may_be_cut = (cuts_step && step == recorded) || step < unseen_until;
-    return may_be_cut ? format::Gap::PROCESS_DIED : format::Gap::UNKNOWN;
+    if (!may_be_cut) return format::Gap::UNKNOWN;
+    return state == wire::Rows::ENDED ? format::Gap::PROCESS_ENDED : format::Gap::PROCESS_DIED;
   }
   if (step >= next_step) return format::Gap::MISSING;
   return step < freed_until ? format::Gap::OUT_OF_REACH : format::Gap::RING_FULL;

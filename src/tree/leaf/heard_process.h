@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/block_shape.h"
+#include "model/life.h"
 #include "net/node.h"
 #include "tree/timing.h"
 #include "tree/wire/rows.pb.h"
@@ -42,7 +43,7 @@ struct HeardProcess {
   std::shared_ptr<const format::Life::End> end;  // Only its agent tells this.
   Listed listed = Listed::kNot;
   bool is_recalled = false;  // Only the roll says that it has ended.
-  bool cuts_step = false;    // It died in step `recorded`, and has no row for it.
+  bool cuts_step = false;    // It broke off in step `recorded`, and has no row for it.
   // Nobody saw it die, so it may have lived in the ticks from `recorded` up to this one.
   uint64_t unseen_until = 0;
   bool has_tail = false;
@@ -81,7 +82,9 @@ struct HeardProcess {
   }
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
-  // A ring that cannot be read counts as dead, but nobody knows when its process ends.
+  ProcessState how() const { return static_cast<ProcessState>(state); }
+  bool broke_off() const { return laggard::broke_off(how()); }
+  // A ring that cannot be read counts as ended, but nobody knows when its process ends.
   bool has_known_end() const { return state != wire::Rows::RUNNING && unreadable == Lack::kNone; }
   // Whether it has no part in any step from `step` on. The time after its last row has a part in
   // the next step if it died there, or if it is long, since a change to ticks would give it rows.

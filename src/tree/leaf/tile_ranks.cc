@@ -121,7 +121,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     process.unreadable = static_cast<Lack>(batch.unreadable());
     const bool has_last_tick = !schedule_.is_own(process.recorded - 1) && end.has_ns() &&
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
-    process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
+    process.cuts_step = process.broke_off() && !has_last_tick;
     process.unseen_until = ticks_through(unseen_until_ns(end));
     process.has_tail = !end.tail_ns().empty() || end.lost_tail();
     process.has_long_tail = has_long_tail(process);
@@ -216,18 +216,19 @@ void TileRanks::release(uint64_t step) {
 void TileRanks::take_roll(const format::Roll& roll) try {
   const uint64_t digest = format::digest_of(roll);
   if (digest == roll_digest_) return;
-  format::Roll::Ahead finished, died;
-  died.set_died(true);
-  std::vector<std::pair<Listed, const format::Roll::Ahead*>> listing(ranks_.count,
-                                                                     {Listed::kNot, &finished});
+  std::map<ProcessState, format::Roll::Ahead> gone;
+  std::vector<std::pair<Listed, const format::Roll::Ahead*>> listing(
+      ranks_.count, {Listed::kNot, &format::Roll::Ahead::default_instance()});
   const auto note = [&](const std::vector<RankRange>& ranks, Listed listed, const auto& end) {
     for (const RankRange here : overlap(ranks, {ranks_}))
       std::fill_n(&listing[here.first - ranks_.first], here.count, std::pair(listed, &end));
   };
   for (const format::Roll::Ahead& some : roll.ahead())
     note(format::from_runs(some.ranks(), kMaxRanks), Listed::kAhead, some);
-  note(format::from_set(roll.finished(), kMaxRanks), Listed::kGone, finished);
-  note(format::from_set(roll.died(), kMaxRanks), Listed::kGone, died);
+  for (const ProcessState how : kWaysToEnd) {
+    format::set_way_of_end(how, gone[how]);
+    note(format::gone_ranks(roll, how, kMaxRanks), Listed::kGone, gone[how]);
+  }
   for (uint32_t place = 0; place < ranks_.count; ++place)
     list(place, listing[place].first, *listing[place].second);
   roll_digest_ = digest;
@@ -243,7 +244,7 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
     forget(place);
   process.listed = listed;
   if (listed == Listed::kNot || (listed == Listed::kAhead && process.end)) return;
-  process.state = end.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
+  process.state = static_cast<wire::Rows::State>(format::way_of_end(end));
   process.is_recalled = !process.end;
   process.unreadable = Lack::kNone;
   process.has_tail = end.has_tail() || end.has_long_tail();
@@ -251,7 +252,7 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
   if (listed == Listed::kAhead) {
     const Mark mark{end.own_steps(), end.ns()};
     process.recorded = std::min(schedule_.steps_of_ended(mark, end.has_ns(), true), kNever - 1);
-    process.cuts_step = end.died() && process.recorded <= schedule_.steps_at(mark);
+    process.cuts_step = process.broke_off() && process.recorded <= schedule_.steps_at(mark);
     process.unseen_until = ticks_through(end.unseen_until_ns());
     return;
   }
@@ -282,10 +283,11 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
         : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
     if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
     if (process.state == wire::Rows::DIED) progress.set_died(true);
+    if (process.state == wire::Rows::ENDED) progress.set_some_status_unknown(true);
     if (in_touch && !runs) progress.set_some_ended(true);
     if (process.has_known_end() && process.listed != Listed::kGone) {
       const bool lacks_agent = process.end && (!in_touch || process.agent_leaves);
-      if (process.state == wire::Rows::DIED) progress.set_has_fresh_death(true);
+      if (process.broke_off()) progress.set_has_fresh_death(true);
       if (lacks_agent && process.listed == Listed::kNot) progress.set_has_only_word_of_end(true);
     }
     if (owes) add_holding(progress, process.next_step, own);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/merge.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -104,8 +105,8 @@ bool BlockClock::copies_may_go(net::Time now) const {
   // Steps are worth the wait, unless the job was killed and has only seconds left.
   const bool has_steps = !schedule().by_clock() &&
                          progress.pace().most().steps() > schedule().mark_of(at_.settled).own_steps;
-  return !has_steps ||
-         (is_supervised_ && (progress.died() || now - patience_.active_at() >= kBeforeAbandonment));
+  return !has_steps || (is_supervised_ && (some_broke_off(progress) ||
+                                           now - patience_.active_at() >= kBeforeAbandonment));
 }
 
 void BlockClock::widen_to(uint64_t steps) {

@@ -77,13 +77,15 @@ format::Endings fitted(Endings endings, uint64_t bytes) {
 }
 
 void add_to_roll(const wire::Ends& ends, uint32_t ranks, format::Roll& roll) {
-  Ranks finished = format::from_set(roll.finished(), ranks);
-  Ranks died = format::from_set(roll.died(), ranks);
-  for (const format::Departure& some : ends.departures())
-    append(some.died() ? died : finished, format::from_runs(some.ranks(), ranks));
-  const uint64_t listings = count_of(finished) + count_of(died);
-  if (!finished.empty()) *roll.mutable_finished() = format::to_set(merged(std::move(finished)));
-  if (!died.empty()) *roll.mutable_died() = format::to_set(merged(std::move(died)));
+  uint64_t listings = count_of(format::gone_ranks(roll, ranks));
+  for (const ProcessState how : kWaysToEnd) {
+    Ranks more;
+    for (const format::Departure& some : ends.departures()) {
+      if (format::way_of_end(some) == how) append(more, format::from_runs(some.ranks(), ranks));
+    }
+    listings += count_of(more);
+    format::add_gone_ranks(more, how, ranks, roll);
+  }
 
   const Ranks gone = format::gone_ranks(roll, ranks);
   LAGGARD_EXPECT(count_of(gone) == listings);  // No life ends twice.
@@ -171,12 +173,11 @@ void note_lost_ends(const format::Header& header, const format::Ledger& lost,
   format::Ledger& ledger = *manifest.mutable_ledger();
   if (!lost.has_roll()) return;  // That of a run's end has none.
   const Ranks listed = format::gone_ranks(ledger.roll(), header.ranks());
-  for (const bool died : {false, true}) {
-    const format::RankSet& all = died ? lost.roll().died() : lost.roll().finished();
-    const Ranks gone = without(format::from_set(all, header.ranks()), listed);
+  for (const ProcessState how : kWaysToEnd) {
+    const Ranks gone = without(format::gone_ranks(lost.roll(), how, header.ranks()), listed);
     if (gone.empty()) continue;
     *manifest.mutable_block()->add_departures() =
-        format::to_message(Departure{gone, ledger.next_step(), died});
+        format::to_message(Departure{gone, ledger.next_step(), how});
   }
   *ledger.mutable_roll() = lost.roll();
   ledger.set_launch(lost.launch());
@@ -212,6 +213,11 @@ void note_last_ends(const format::Header& header, const wire::Census& census,
     if (some.ByteSizeLong() + kFramingBytes > room_bytes()) break;
     *end.add_departures() = some;
   }
+}
+
+format::End::How way_of_runs_end(const wire::Progress& progress) {
+  if (progress.running() > 0 || progress.died()) return format::End::INTERRUPTED;
+  return progress.some_status_unknown() ? format::End::STATUS_UNKNOWN : format::End::FINISHED;
 }
 
 }  // namespace laggard::tree

@@ -24,4 +24,6 @@ void note_length(const wire::Census& census, const format::Ledger& before, forma
 void note_last_ends(const format::Header& header, const wire::Census& census,
                     const format::Ledger& before, format::Manifest& manifest);
 
+format::End::How way_of_runs_end(const wire::Progress& progress);
+
 }  // namespace laggard::tree

@@ -113,7 +113,7 @@ TEST(BlockJob, TheGroupsAreThoseThatHeldTheLongestAndOutliveRanksThatFinish) {
   run.add_block(64);
   const query::Trace trace = run.open();
   EXPECT_THAT(trace.groups(), ElementsAre(Group{"atm", {{0, 4}}}, Group{"ocn", {{4, 2}}}));
-  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{4, 2}}, 14, false}));
+  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{4, 2}}, 14}));
 }
 
 TEST(BlockJob, SavesALateFinishInARecordWithoutStepsAndListsItOnce) {
@@ -124,7 +124,7 @@ TEST(BlockJob, SavesALateFinishInARecordWithoutStepsAndListsItOnce) {
   EXPECT_EQ(std::get<BlockJob::Record>(run.add_block(0)).manifest.block().departures_size(), 1);
   run.add_block(8);
   EXPECT_EQ(run.open().windows().size(), 16);
-  EXPECT_THAT(run.open().departures(), ElementsAre(Departure{{{5, 1}}, 8, false}));
+  EXPECT_THAT(run.open().departures(), ElementsAre(Departure{{{5, 1}}, 8}));
 }
 
 TEST(BlockJob, CopiesThePlacementOnlyWhenItKnowsEveryHost) {
@@ -164,7 +164,7 @@ TEST(BlockJob, ListsEachOfScatteredRanksOnceInASmallBudget) {
   EXPECT_EQ(listed_in_next_block(), 6);
   run.processes[63].finishes_after = 14;  // Unheard, as in a gap.
   EXPECT_EQ(listed_in_next_block(), 1);
-  EXPECT_EQ(run.open().departures().back(), (Departure{{{63, 1}}, 14, false}));
+  EXPECT_EQ(run.open().departures().back(), (Departure{{{63, 1}}, 14}));
 }
 
 TEST(BlockJob, GroupsGoOnChangingAfterAFinishAndTheRankKeepsItsOwn) {
@@ -198,7 +198,7 @@ TEST(BlockJob, SavesTheTimeAfterTheLastStepsWithTheEnds) {
   ASSERT_EQ(work.longest.size(), kSlowest);
   EXPECT_EQ(work.longest.front(), (Tail::Part{11, 12}));
   EXPECT_EQ(trace.steps(), 12);
-  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{0, 6}}, 3, false}));
+  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{0, 6}}, 3}));
 }
 
 // Ranks 4-5 die in `a` at 10 s, and the others in `halo` so much later.

@@ -13,6 +13,7 @@
 #include "store/close.h"
 #include "tree/census/opening.h"
 #include "tree/census/whereabouts.h"
+#include "tree/merge.h"
 #include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
 #include "tree/root/displacement.h"
@@ -411,7 +412,7 @@ bool Root::owes_ends() const {
 // The run is over and did not finish, or a death has brought it to a halt.
 bool Root::has_crashed() const {
   const wire::Progress& progress = clock_.progress();
-  if (clock_.run_is_over(io_.now())) return progress.died() || progress.running() > 0;
+  if (clock_.run_is_over(io_.now())) return some_broke_off(progress) || progress.running() > 0;
   return progress.has_fresh_death() &&
          (clock_.hangs().has_stalled(clock_.standing(), io_.now()) || clock_.is_hurrying());
 }
@@ -576,15 +577,14 @@ void Root::append_end() {
   const wire::Progress& progress = clock_.progress();
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
   *manifest.mutable_ledger() = format::ledger_at_the_end(manifest.ledger());
-  const bool finished = progress.running() == 0 && !progress.died();
-  manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  manifest.mutable_end()->set_how(way_of_runs_end(progress));
   manifest.mutable_end()->set_may_lack_rows(
       (keeps_rows(plan_) || keeps_rows(known_.wire())) &&
       (misses_ranks() || ledger_.saved_through() < ledger_.next_step()));
   note_length(last_census_.value_or(wire::Census{}), ledger_, *manifest.mutable_ledger());
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
   format::copy_header_if_due(*header_, manifest);
-  if (!finished) note_whereabouts(progress, *header_, manifest);
+  if (manifest.end().how() != format::End::FINISHED) note_whereabouts(progress, *header_, manifest);
   append(manifest);
 }
 

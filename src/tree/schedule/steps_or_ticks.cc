@@ -110,7 +110,7 @@ Verdict judge_ended(const wire::Progress& progress, uint64_t unsettled, bool run
   const Count &most = pace.most(), &fewest = pace.fewest_ended();
   // One that was killed might have gone on to the same count.
   const bool count_tells =
-      !fewest.died() ||
+      !fewest.broke_off() ||
       (fewest.is_off_steps() ? !are_in_slow_first_step(pace, fewest) : are_coupled(pace, fewest));
   if (!pace.has_fewest_ended() || !count_tells || lead_of(most, fewest) > unsettled ||
       !is_ahead(most, fewest, quickest_step(most), unsettled))
