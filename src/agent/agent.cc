@@ -55,6 +55,7 @@ void Agent::on_gone(const net::Address& peer) {
 void Agent::on_tick() {
   if (moved_at_ && io_.now() - *moved_at_ >= kSettling) moved_at_.reset();
   find_rings();
+  leaving_.flush_if_suspension_is_near(newcomers_, streams_);
   for (auto& [tile, stream] : streams_) poll(tile, stream);
   for (auto& [tile, spare] : spares_) poll(tile, spare);
   if (spare_links_due_at_ && io_.now() >= *spare_links_due_at_) {
@@ -66,7 +67,8 @@ void Agent::on_tick() {
 }
 
 net::Time Agent::idle_until() const {
-  if (streams_.empty() || !newcomers_.empty() || leaving_.has_begun() || is_starting()) {
+  if (streams_.empty() || !newcomers_.empty() || leaving_.has_begun() ||
+      leaving_.expects_suspension() || is_starting()) {
     return net::kAtOnce;
   }
   net::Time until = block_sent_at_ ? *block_sent_at_ + kSavePatience : net::kNoDeadline;
@@ -83,10 +85,6 @@ void Agent::on_stop_request() {
   leaving_.begin();
   on_tick();
   leaving_.flush_all_steps(newcomers_, streams_);
-}
-
-void Agent::hurry() {
-  for (auto& [tile, stream] : streams_) stream.cadence.hurry();
 }
 
 bool Agent::done() const {

@@ -35,8 +35,8 @@ class Agent : public net::Node {
   net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
-  // Its next tick sends all rows, without waiting for the beat.
-  void hurry();
+  // The job is about to be stopped, and may then be killed.
+  void expect_suspension() { leaving_.expect_suspension(); }
   bool has_run_ended() const { return plan_.ended(); }
 
   // The processor time of those on its host, if it can tell.

@@ -8,17 +8,34 @@ namespace laggard::tree {
 
 void Leaving::begin() { deadline_ = io_.now() + kStopPatience; }
 
-// It stays for a moment in any case, since its processes may have been told to stop too.
+bool Leaving::has_waited() const {
+  return deadline_ && plan_.released() >= running_through_ &&
+         io_.now() >= *deadline_ - kStopPatience + kTimeToNoticeDeath;
+}
+
 bool Leaving::is_done(bool has_handed_over) const {
-  if (!deadline_) return false;
-  const net::Time left = *deadline_ - io_.now();
-  return left <= net::Time::zero() ||
-         (!awaits_running_ranks() && has_handed_over && left <= kStopPatience - kTimeToNoticeDeath);
+  return deadline_ && (io_.now() >= *deadline_ || (has_waited() && has_handed_over));
 }
 
 void Leaving::flush_all_steps(std::span<const Source> newcomers, Streams& streams) {
-  flush_through_ = running_through_ = 0;
   flush_asked_ns_ = plan_.clock().ns_at(io_.now());
+  ask_for_all_steps(newcomers, streams);
+}
+
+void Leaving::expect_suspension() { suspension_until_ = io_.now() + kSuspensionFollows; }
+
+// A rank that has a session of its own goes on after the warning, until it is stopped with us.
+void Leaving::flush_if_suspension_is_near(std::span<const Source> newcomers, Streams& streams) {
+  if (has_begun()) return;
+  if (!expects_suspension()) {
+    flush_through_ = 0;
+    return;
+  }
+  ask_for_all_steps(newcomers, streams);
+}
+
+void Leaving::ask_for_all_steps(std::span<const Source> newcomers, Streams& streams) {
+  flush_through_ = running_through_ = 0;
   const auto flush = [this](const Source& source) {
     // That a process has ended is saved with the step after its last.
     const RingStatus status = source.ring->status();

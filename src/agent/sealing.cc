@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "agent/own_pace.h"
 #include "agent/ring_clock.h"
 #include "model/packed_regions.h"
 #include "model/sequences.h"
@@ -83,17 +82,9 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
   }
 
   std::vector<Source*> sources = all_sources(newcomers, streams);
-  // On a slow link, the copies of a segment would crowd out the rows that are still on their way.
-  for (const auto& [tile, stream] : streams) {
-    if (all_ended_at_ && stream.leaf && stream.waiting_since)
-      all_ended_at_ = std::max(*all_ended_at_, io_.sending_at(cluster_.aggregators[*stream.leaf]));
-  }
   const bool is_time = is_time_to_seal(sources, exit_at);
-  std::erase_if(sources, [&](const Source* source) {
-    return source->is_done || (runs(source) && !leaving.awaits_running_ranks() &&
-                               !has_time_without_rows(source->ring->status(), plan_.schedule()));
-  });
-  if (exit_at) seal_running(filtered(sources, runs), *exit_at);
+  std::erase_if(sources, [](const Source* source) { return source->is_done; });
+  if (exit_at) seal_running(filtered(sources, runs), leaving);
   std::set<uint32_t> unsettled;
   for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
   std::erase_if(parcels_, [&](const Parcel& parcel) {
@@ -142,19 +133,16 @@ void Sealing::keep_given_up_rows(std::span<Source> newcomers, Streams& streams) 
 }
 
 // Their rings may go with the host, and no other agent may come. A supervisor keeps them itself.
-void Sealing::seal_running(const std::vector<Source*>& sources, net::Time exit_at) {
-  owes_running_ranks_ =
-      !sources.empty() && !has_sealed_running_ranks_ && cluster_.supervisor.empty();
-  if (!owes_running_ranks_ || io_.now() < exit_at - kTimeForRunningRanks) return;
+// It is done as late as may be, since they go on recording.
+void Sealing::seal_running(const std::vector<Source*>& sources, const Leaving& leaving) {
+  owes_running_ranks_ = !std::ranges::all_of(sources, &Source::is_sealed) &&
+                        !has_sealed_running_ranks_ && cluster_.supervisor.empty();
+  if (!owes_running_ranks_ ||
+      (io_.now() < *leaving.deadline() - kTimeForRunningRanks && !leaving.has_waited()))
+    return;
   seal(sources);
   owes_running_ranks_ = false;
   has_sealed_running_ranks_ = true;
-}
-
-bool has_time_without_rows(const RingStatus& ring, const Schedule& schedule) {
-  if (schedule.by_clock() && !ring.awaits_run_clock) return false;
-  const wire::Pace pace = pace_of(ring);
-  return pace.most().is_off_steps() || pace.most().is_overdue();
 }
 
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps) {

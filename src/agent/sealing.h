@@ -26,9 +26,6 @@ using KeepOnDisk = std::function<void(const std::string& name, const std::string
 // hosts take turns in the order of their ranks, each supposing that all have as many unsaved steps.
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps);
 
-// Whether a process has spent time that is in no step, and that ticks have yet to make rows of.
-bool has_time_without_rows(const RingStatus& ring, const Schedule& schedule);
-
 class Sealing {
  public:
   Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
@@ -39,8 +36,10 @@ class Sealing {
   void keep_given_up_rows(std::span<Source> newcomers, Streams& streams);
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   net::Time idle_until() const;
-  // As of the last tend(): whether every ended process is settled, or sealed on two stores.
-  bool has_handed_over() const { return !has_unsealed_ && parcels_.empty(); }
+  // As of the last tend(): whether all that it must seal is settled, or on two stores.
+  bool has_handed_over() const {
+    return !has_unsealed_ && !owes_running_ranks_ && parcels_.empty();
+  }
 
   // Whether an exit now would lose rows that the disk may yet take. A pause can carry an agent past
   // the end of its patience, and the disk then still gets kTimeForDisk.
@@ -67,7 +66,7 @@ class Sealing {
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
   void seal(std::span<Source* const> sources);
-  void seal_running(const std::vector<Source*>& sources, net::Time exit_at);
+  void seal_running(const std::vector<Source*>& sources, const Leaving& leaving);
   void audit(std::span<Source* const> sources, size_t first_parcel) const;
   void add_parcel(std::set<uint32_t> ranks, std::string segment);
   void send(Parcel& parcel);

@@ -76,9 +76,9 @@ class EndAwareAgent final : public tree::Agent {
   }
 
   void on_tick() override {
-    if (is_being_suspended()) {  // Its supervisor is about to have all whole steps saved.
+    if (is_being_suspended()) {
       signals_->take();
-      hurry();
+      expect_suspension();
     }
     if (*answer_ == Answer::kEndedWithoutRows) hear_of_end_without_rows();
     Agent::on_tick();

@@ -26,6 +26,9 @@ inline constexpr int64_t kMaxStepNs = (int64_t{1} << 47) - 1;
 inline constexpr uint32_t kBlockSteps = 64;
 // A wide block has more steps than that, in at most kBlockSteps windows.
 inline constexpr uint32_t kMaxWideBlockSteps = 1U << 14;
+// What a ring must hold beside the block in progress: two minutes at ten steps a second, and the
+// two blocks that may be on their way when an outage begins.
+inline constexpr uint32_t kOutageSteps = 1200 + 2 * kBlockSteps;
 inline constexpr uint32_t kSlowest = 10;
 inline constexpr size_t kMaxBlockBytes = size_t{96} << 20;
 

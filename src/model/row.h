@@ -23,6 +23,7 @@ enum class Lack : uint8_t {
   kUnfinished,    // The process stands still in a recording call, which may yet add to this tick.
   kClocksApart,   // The process cut this time by a calendar that is not the run's.
   kOverLimit,     // A value passes kMaxStepNs, as a count can in the sum of a tick's steps.
+  kNoRing,        // The process could not make one.
 };
 
 // Followed by `regions` little-endian nanosecond values in the order of the process's region table,

@@ -21,6 +21,8 @@ GapWords words_for(const Gap& gap) {
       {format::Gap::RING_FULL, {"ring_full", "a recorder's ring was full"}},
       {format::Gap::PROCESS_DIED, {"process_died", "a process died"}},
       {format::Gap::PROCESS_ENDED, {"process_ended", "a process ended, status unknown"}},
+      {format::Gap::NO_RING,
+       {"no_ring", "a process could not make its ring, as when its host's shared memory is full"}},
       {format::Gap::MISSING, {"missing", "rows did not arrive in time"}},
       {format::Gap::BUDGET, {"budget", "the budget had no room"}},
       {format::Gap::TOO_MANY_REGIONS, {"too_many_regions", "the processes named too many regions"}},

@@ -148,6 +148,10 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }
 
+std::unique_ptr<Ring> unmade_ring(const IndexEntry& entry) {
+  return std::make_unique<UnreadableRing>(entry, Lack::kNoRing);
+}
+
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
                                ProcessProbes& probes) {
   const std::filesystem::path path = folder / ring_file_name(entry.rank).data();

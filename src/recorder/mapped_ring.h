@@ -29,4 +29,7 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
 // Tells the processes of a launch that tracing is over, so that none waits for room in its ring.
 void forsake_rings(const std::filesystem::path& folder);
 
+// Stands for the ring that a process could not make.
+std::unique_ptr<Ring> unmade_ring(const IndexEntry& entry);
+
 }  // namespace laggard

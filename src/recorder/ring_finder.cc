@@ -14,22 +14,43 @@ namespace {
 class IndexFollower final : public RingFinder {
  public:
   explicit IndexFollower(const std::filesystem::path& folder)
-      : folder_(folder), index_(folder / kIndexName) {}
+      : folder_(folder), index_(folder / kIndexName), unmade_(folder / kUnmadeName) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     for (const IndexEntry& entry : read_new_entries()) {
-      if (ranks_ == 0) ranks_ = entry.ranks;
-      const bool of_this_run = entry.ranks == ranks_ && entry.rank < ranks_ && ranks_ <= kMaxRanks;
-      if (of_this_run && !seen_.contains(entry.rank)) {
+      if (is_new(entry)) {
         found_.push_back(map_ring(folder_, entry, probes_));
         seen_.insert(entry.rank);
       }
       read_bytes_ += sizeof entry;
     }
+    find_unmade();
     return std::exchange(found_, {});
   }
 
  private:
+  bool is_new(const IndexEntry& entry) {
+    if (ranks_ == 0) ranks_ = entry.ranks;
+    return entry.ranks == ranks_ && entry.rank < ranks_ && ranks_ <= kMaxRanks &&
+           !seen_.contains(entry.rank);
+  }
+
+  void find_unmade() {
+    std::error_code none;
+    for (std::filesystem::directory_iterator link(unmade_, none), end; link != end;
+         link.increment(none)) {
+      IndexEntry entry{};
+      if (std::sscanf(link->path().filename().c_str(), "%u", &entry.rank) != 1 ||
+          seen_.contains(entry.rank) ||
+          std::sscanf(std::filesystem::read_symlink(*link, none).c_str(), "%u", &entry.ranks) !=
+              1 ||
+          !is_new(entry))
+        continue;
+      found_.push_back(unmade_ring(entry));
+      seen_.insert(entry.rank);
+    }
+  }
+
   std::vector<IndexEntry> read_new_entries() const {
     struct stat status {};
     if (stat(index_.c_str(), &status) != 0 || status.st_size <= read_bytes_) return {};
@@ -44,6 +65,7 @@ class IndexFollower final : public RingFinder {
 
   std::filesystem::path folder_;
   std::filesystem::path index_;
+  std::filesystem::path unmade_;
   off_t read_bytes_ = 0;
   uint32_t ranks_ = 0;
   std::unordered_set<uint32_t> seen_;

@@ -94,7 +94,8 @@ inline constexpr net::Time kLastRows = kSilence + kLate;
 inline constexpr net::Time kStopPatience = 8s;
 inline constexpr net::Time kTimeToNoticeDeath = 2s;
 inline constexpr net::Time kLinger = 3s;
-// After so long without a step, a process that makes calls seems to end none.
+// Slurm stops a job 2 s after it has sent SIGTSTP. Until then each whole step is saved at once.
+inline constexpr net::Time kSuspensionFollows = 3s;
 // A stopping agent leaves itself so long to write a segment that the stores have not taken.
 inline constexpr net::Time kTimeForDisk = 2s;
 // An agent whose processes have all ended waits so long for their rows to be saved, and then seals.

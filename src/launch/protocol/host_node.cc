@@ -335,7 +335,7 @@ void HostNode::on_stop_request() {
 void HostNode::on_launcher_stop() { launcher_stopped_at_ = io_.now(); }
 
 void HostNode::on_suspension() {
-  flushes_until_ = io_.now() + kSuspensionFollows;
+  flushes_until_ = io_.now() + tree::kSuspensionFollows;
   on_tick();
 }
 

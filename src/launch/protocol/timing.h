@@ -87,8 +87,6 @@ inline constexpr net::Time kWorthTelling = 3s;
 // How long an application may go on after SIGTERM, writing a checkpoint perhaps, before its trace
 // is ended without it. By default Slurm kills everything after 30 s.
 inline constexpr net::Time kGraceAfterSigterm = 15s;
-// Slurm stops a job 2 s after it has sent SIGTSTP. Until then each whole step is saved at once.
-inline constexpr net::Time kSuspensionFollows = 3s;
 // A host forgets a signal if the coordinator has still had none so long after.
 inline constexpr net::Time kSignalReachesAll = 5s;
 // Without the coordinator, a run is ending once no heard process has run for so long.

@@ -36,6 +36,9 @@ namespace laggard {
 inline constexpr uint64_t kRingMagic = 0x33474e495247414c;  // "LAGRING3"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
+// A folder with a symbolic link "RANK", whose text is the number of ranks, for each process that
+// could not make its ring. Links take no room, so they can be made where all memory is taken.
+inline constexpr char kUnmadeName[] = "unmade";
 // A symbolic link whose text, "RANKS:PORT:DEPTH-NAME", tells the folder's launch from others of the
 // same job. Its ranks meet at that port, if it is not zero. See inherit_depth for the depth.
 inline constexpr char kLaunchName[] = "launch";
@@ -59,9 +62,8 @@ inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // Ticks get a third as much room as steps, so a quarter of the ring.
 inline constexpr uint64_t kRingParts = 4;
-// Two minutes at ten steps a second, and the three blocks that may be unsaved when an outage
-// begins.
-inline constexpr uint64_t kOutageSteps = 1200 + 3 * kBlockSteps;
+// A ring tries to hold so many steps, since a tight budget makes blocks of up to half of it.
+inline constexpr uint64_t kRingSteps = uint64_t{2} * kOutageSteps;
 // So many regions have their memory from the start, and a piece visits them all. A further one
 // takes memory when it is named, and time only in the pieces in which it is entered.
 inline constexpr uint32_t kNearRegions = 128;
@@ -373,7 +375,7 @@ inline size_t piece_bytes(uint32_t regions, bool wide) {
   return piece.bytes();
 }
 
-// A ring gets longer as its process names regions, so that it still holds kOutageSteps. That
+// A ring gets longer as its process names regions, so that it still holds kRingSteps. That
 // happens at a moment when its pieces do not wrap around, so they stay where they are.
 struct RingGrowth {
   static constexpr uint32_t kUnit = 256;
@@ -391,9 +393,12 @@ struct RingGrowth {
   }
 };
 
+// It is part of the file's size, so it must stay as it is. With the most regions, it leaves no room
+// for a block of half the ring.
 inline size_t most_growth(const RingShape& shape) {
+  constexpr uint64_t kSteps = kOutageSteps + kBlockSteps;
   if (shape.max_regions <= kMaxRegions) return 0;
-  return kOutageSteps * piece_bytes(shape.max_regions, false) / (kRingParts - 1) * kRingParts;
+  return kSteps * piece_bytes(shape.max_regions, false) / (kRingParts - 1) * kRingParts;
 }
 
 // Up to the hole for its growth.

@@ -20,6 +20,7 @@ struct Options {
   int32_t rank = 0;
   int32_t size = 1;
   uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
+  uint32_t step_bytes = 0;  // What that has come to.
   uint32_t name_bytes = 0;
   EarlyNames early{};
   // Whether the ring gets longer as regions are named, and by how much.

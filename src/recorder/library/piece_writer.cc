@@ -73,6 +73,7 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
 // See OpenPiece::Adding.
 void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
   const std::atomic_ref adding(open_.adding);
+  int64_t fitting_ns = 0;
   for (OpenPiece::Adding asked = OpenPiece::kIdle; asked != OpenPiece::kAsking;) {
     adding.store(asked = OpenPiece::kAsking, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -82,14 +83,17 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
       const int64_t now_ticks = ticks();
       if (!account(region).is_count() || now_ticks >= deadline_ticks_) charge(current, now_ticks);
     }
-    open_.granted_ns = open_.added_ns + ns;
+    // The levels of merged steps add up. One more than the limit says that they have passed it.
+    fitting_ns = std::min(
+        ns, kMaxStepNs + 1 - std::clamp<int64_t>(account(region).added_ns, 0, kMaxStepNs + 1));
+    open_.granted_ns = open_.added_ns + fitting_ns;
     open_.granted_region = region;
     // Without ticks the agent never refuses, and the exchange would be most of the call.
     follows_ticks() ? void(adding.compare_exchange_strong(asked, OpenPiece::kGranted))
                     : adding.store(OpenPiece::kGranted, std::memory_order_release);
   }
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  add(region, ns);
+  add(region, fitting_ns);
   adding.store(OpenPiece::kIdle, std::memory_order_release);
 }
 
@@ -259,7 +263,7 @@ LAGGARD_PUBLISHES bool PieceWriter::append_open(const PieceHeader& piece, TickRa
     return static_cast<int64_t>(until_ticks) == open_.last_ticks &&
            static_cast<int64_t>(added_ns) == open_.added_ns;
   };
-  return ring_.append(piece, regions, given, values, for_tick);
+  return ring_.append(piece, regions, given, values, for_tick, open_.added_ns > kMaxStepNs);
 }
 
 LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {

@@ -62,7 +62,7 @@ Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& 
   ring->windows = options.windows;
   ring->is_handle = options.is_handle;
   ring->own_sum_steps = options.own_sum_steps;
-  ring->step_bytes = step_bytes_of(shape, options);
+  ring->step_bytes = options.step_bytes;
   ring->first_step_seconds = options.first_step_seconds;
   ring->base_ns = kRunClockOriginNs + clock.unix_ahead_ns();
   ring->open.stack[0] = {kNoRegion, true};
@@ -92,7 +92,7 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
 
 // Without the memory a name is refused, or the ring lasts through a shorter outage.
 LAGGARD_NAMES void Recorder::make_room() {
-  if (regions_.size() < kNearRegions) return;
+  if (regions_.size() < kNearRegions) return use_taken_room();
   const int reason = errno;
   const RingShape& shape = ring()->shape;
   const std::span<char> table = regions_.room();
@@ -115,7 +115,6 @@ LAGGARD_NAMES uint32_t Recorder::wanted_growth() const {
 }
 
 LAGGARD_NAMES void Recorder::use_taken_room() {
-  if (regions_.size() < kNearRegions) return;
   pieces_.ring().allow_growth(
       std::min(wanted_growth(), taken_growth_ / RingGrowth::kUnit * RingGrowth::kUnit));
 }

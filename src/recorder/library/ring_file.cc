@@ -321,6 +321,7 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   constexpr uint64_t kPlenty = 4;
   options.max_regions += options.tools_regions;
   const RingShape shape = shape_for(options, room_bytes);
+  options.step_bytes = step_bytes_for(options, room_bytes);
   if (!options.grows) return shape;
   const bool may_be_long = may_write(ring_file_bytes(shape));
   if (room_bytes >= kLeastRoomToGrow && may_be_long) {
@@ -343,7 +344,9 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   options.max_regions = std::min(
       std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions,
       kMaxRowValues);  // The early names may have the tool's count.
-  return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
+  room_bytes = std::min(room_bytes, kLeastRoomToGrow);
+  options.step_bytes = step_bytes_for(options, room_bytes);
+  return shape_for(options, room_bytes);
 }
 
 int fill(const Descriptor& folder, const Descriptor& file, Options options, Recorder** recorder) {
@@ -377,6 +380,16 @@ void warn_if_supervisor_is_gone(const char* folder_path) {
              stderr);
 }
 
+// Otherwise the run would wait for this rank to start. A second try that succeeds takes it back.
+void note_whether_unmade(const Descriptor& folder, const Options& options, bool is_unmade) {
+  char link[sizeof kUnmadeName + 16], ranks[16];
+  std::snprintf(link, sizeof link, "%s/%d", kUnmadeName, options.rank);
+  if (!is_unmade) return void(unlinkat(folder.get(), link, 0));
+  std::snprintf(ranks, sizeof ranks, "%d", options.size);
+  mkdirat(folder.get(), kUnmadeName, S_IRWXU);
+  agree_on(folder, link, ranks);
+}
+
 int create_ring(const Descriptor& folder, const char* name, const Options& options,
                 Recorder** recorder) {
   const Descriptor file(openat(folder.get(), name, kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
@@ -384,10 +397,13 @@ int create_ring(const Descriptor& folder, const char* name, const Options& optio
   void* const lock = options.is_handle ? MAP_FAILED : lock_ring(folder.get(), name);
   if (options.launch[0] != '\0') leave_signs(folder, options);
   const int result = fill(folder, file, options, recorder);
+  const int reason = errno;
   if (result != LAGGARD_OK) {
     unlinkat(folder.get(), name, 0);
     unlock_ring(lock);
   }
+  if (result != LAGGARD_TAKEN) note_whether_unmade(folder, options, result == LAGGARD_SYSTEM);
+  errno = reason;
   return result;
 }
 

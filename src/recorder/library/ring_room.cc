@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "recorder/library/tick_level.h"
+
 namespace laggard {
 namespace {
 
@@ -24,19 +26,28 @@ uint64_t round_up(uint64_t bytes, uint64_t multiple) {
 // A ring that grows has room for the widest piece of so many of the program's regions at first.
 constexpr uint32_t kFirstWidestRegions = 2 * kNearRegions;
 
-uint64_t widest_piece_bytes(const Options& options) {
-  const uint32_t later = options.grows ? kMaxRegions + kMaxCounts - kFirstWidestRegions : 0;
-  return piece_bytes(options.max_regions - later, true);
+uint32_t first_regions(const Options& options) {
+  return options.max_regions - (options.grows ? kMaxRegions + kMaxCounts - kFirstWidestRegions : 0);
 }
 
-// What the clock's pieces add to a ring, at the least: one of them and the process's last piece.
-uint64_t least_tick_bytes(const Options& options) { return 2 * widest_piece_bytes(options); }
+// Beside the pieces that ticks can fill: the next one, and the process's last.
+uint64_t spare_tick_bytes(uint32_t regions) { return 2 * piece_bytes(regions, true); }
+
+// Ticks double with each of so many parts of their room. A piece that took several parts would make
+// the next tick far longer than the outage so far.
+uint64_t least_tick_bytes(uint32_t regions) {
+  return 2 * kTickDoublings * piece_bytes(regions, false);
+}
 
 }  // namespace
 
-uint32_t step_bytes_of(const RingShape& shape, const Options& options) {
-  if (options.windows == Windows::kSteps) return shape.ring_bytes;
-  return (shape.ring_bytes - least_tick_bytes(options)) / kRingParts * (kRingParts - 1);
+uint32_t step_bytes_for(const Options& options, uint64_t room_bytes) {
+  const uint64_t usual_bytes = std::max(
+      kUsualStepBytes, options.grows ? 0 : kRingSteps * piece_bytes(options.max_regions, false));
+  const uint64_t bytes = options.ring_bytes != 0
+                             ? options.ring_bytes
+                             : std::clamp(room_bytes / 2, kLeastStepBytes, usual_bytes);
+  return std::max(round_up(bytes, 8), piece_bytes(first_regions(options), true));
 }
 
 RingShape shape_for(const Options& options, uint64_t room_bytes) {
@@ -50,15 +61,12 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
   const size_t pieces =
       round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
 
-  const uint64_t usual_bytes = std::max(
-      kUsualStepBytes, options.grows ? 0 : kOutageSteps * piece_bytes(options.max_regions, false));
-  uint64_t ring_bytes = options.ring_bytes != 0
-                            ? options.ring_bytes
-                            : std::clamp(room_bytes / 2, kLeastStepBytes, usual_bytes);
-  ring_bytes = std::max(round_up(ring_bytes, 8), widest_piece_bytes(options));
+  uint64_t ring_bytes = step_bytes_for(options, room_bytes);
   if (options.windows != Windows::kSteps) {
-    ring_bytes =
-        round_up(ring_bytes / (kRingParts - 1) * kRingParts, 8) + least_tick_bytes(options);
+    // A host that is short of memory gets long ticks rather than no ring.
+    const uint64_t least_bytes = std::min(least_tick_bytes(first_regions(options)), room_bytes / 2);
+    ring_bytes += round_up(std::max(ring_bytes / (kRingParts - 1), least_bytes), 8) +
+                  spare_tick_bytes(first_regions(options));
   }
   return {.magic = kRingMagic,
           .rank = static_cast<uint32_t>(options.rank),
@@ -81,15 +89,18 @@ uint32_t first_table_bytes(const RingShape& shape, const Options& options) {
 }
 
 uint32_t first_growth_bytes(const RingShape& shape, const Options& options) {
-  const uint32_t step_bytes = options.ring_bytes == 0 ? step_bytes_of(shape, options) : 0;
+  const uint32_t step_bytes = options.ring_bytes == 0 ? options.step_bytes : 0;
   return std::min<size_t>(growth_for(options.entries_with_memory, step_bytes), most_growth(shape));
 }
 
 uint32_t growth_for(uint32_t entries, uint32_t step_bytes) {
-  const uint64_t outage_bytes = step_bytes != 0 ? kOutageSteps * piece_bytes(entries, false) : 0;
+  const uint64_t outage_bytes = step_bytes != 0 ? kRingSteps * piece_bytes(entries, false) : 0;
   const uint64_t for_steps = outage_bytes - std::min<uint64_t>(outage_bytes, step_bytes);
+  const auto tick_bytes = [](uint32_t regions) {
+    return least_tick_bytes(regions) + spare_tick_bytes(regions);
+  };
   const uint64_t for_ticks =
-      2 * sizeof(int64_t) * (entries - std::min(entries, kFirstWidestRegions));
+      tick_bytes(std::max(entries, kFirstWidestRegions)) - tick_bytes(kFirstWidestRegions);
   return round_up(std::max(for_steps / (kRingParts - 1), for_ticks) * kRingParts,
                   RingGrowth::kUnit);
 }

@@ -12,7 +12,7 @@ namespace laggard {
 // most.
 RingShape shape_for(const Options& options, uint64_t room_bytes);
 // As in RingHeader.
-uint32_t step_bytes_of(const RingShape& shape, const Options& options);
+uint32_t step_bytes_for(const Options& options, uint64_t room_bytes);
 // The part of the region table that has memory from the start.
 uint32_t first_table_bytes(const RingShape& shape, const Options& options);
 // Likewise of the room to grow.

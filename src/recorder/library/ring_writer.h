@@ -51,12 +51,14 @@ class RingWriter {
   uint64_t tick_room() const { return ring_bytes_ - step_bytes_; }
 
   // Fills in how the values of so many regions are coded, and appends the piece unless the ring is
-  // full. Returns false, and does nothing, if a value is negative or past kMaxStepNs.
+  // full. Returns false, and does nothing, if a value is negative or past kMaxStepNs. With
+  // `may_pass_limit` it may be twice that, and the leaf finds out whether it is a count.
   // `for_each_value(take)` calls `take(region, value)` in order for `given` of them, with the last.
   // The others are zero. If it returns false, so does this.
   template <typename ForEachValue>
   [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions, size_t given,
-                                                ForEachValue for_each_value, bool for_tick);
+                                                ForEachValue for_each_value, bool for_tick,
+                                                bool may_pass_limit = false);
   void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
   // After either of those two was cut short. A piece counts if the agent can see it.
   void mend() {
@@ -89,10 +91,10 @@ class RingWriter {
 
 template <typename ForEachValue>
 inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
-                               ForEachValue for_each_value, bool for_tick) {
+                               ForEachValue for_each_value, bool for_tick, bool may_pass_limit) {
   static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
   static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "values are checked by their bits");
-  static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
+  static_assert(2 * kMaxStepNs >> PieceHeader::kSparseShift == 0);
   uint64_t bits = 0;
   size_t entered = 0;
   size_t large = 0;
@@ -112,7 +114,7 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
     large += value > UINT32_MAX ? 1 : 0;
     if (may_be_narrow) narrow[region] = static_cast<uint32_t>(value);
   });
-  if (!is_sound || bits > uint64_t{kMaxStepNs}) return false;
+  if (!is_sound || bits >> (may_pass_limit ? 1 : 0) > uint64_t{kMaxStepNs}) return false;
 
   const bool is_wide = bits > UINT32_MAX;
   const bool is_sent_as_it_lies = is_whole_step && regions <= kNearRegions;

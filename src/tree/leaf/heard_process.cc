@@ -13,6 +13,8 @@ format::Gap::Cause cause_of(Lack lack) {
       return format::Gap::NOT_IN_INPUT;
     case Lack::kOtherVersion:
       return format::Gap::RING_VERSION;
+    case Lack::kNoRing:
+      return format::Gap::NO_RING;
     case Lack::kClocksApart:
       return format::Gap::CLOCKS_APART;
     case Lack::kOverLimit:

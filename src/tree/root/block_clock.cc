@@ -124,13 +124,16 @@ void BlockClock::allow_shorter_ticks(uint32_t halvings) {
   if (schedule().by_clock() && least_block_steps_ == 0) keeper_.shorten_ticks(halvings);
 }
 
-// A ring must be able to hold one block while the next is recorded.
+// A ring must be able to hold one block while the next is recorded. One that is meant to last
+// through an outage must do so even if that begins at a block's end.
 uint64_t BlockClock::most_block_steps() const {
   const uint32_t ring_rows = at_.progress.ring_rows();
-  const uint64_t half_ring = ring_rows == 0 ? kBlockSteps : ring_rows / 2;
+  uint64_t fits_a_ring = ring_rows == 0 ? kBlockSteps : ring_rows / 2;
+  if (at_.progress.may_drop() && ring_rows >= kOutageSteps + 3 * kBlockSteps)
+    fits_a_ring = std::min<uint64_t>(fits_a_ring, ring_rows - kOutageSteps);
   const uint64_t fits_a_leaf =
       kMostRowsInATile / 2 / std::min(at_.ranks, settings_.tiling(at_.ranks).tile_ranks);
-  return std::clamp<uint64_t>(half_ring, 1,
+  return std::clamp<uint64_t>(fits_a_ring, 1,
                               std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
 }
 
