@@ -30,7 +30,8 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_hello_sent_ns() &&
-      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_, plan_.clock())) {
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()),
+                                   net::Time(message->clock_error_ns()), io_, plan_.clock())) {
     on_tick();
   }
   if (!doubted && doubts_clock()) {

@@ -54,8 +54,8 @@ void Agent::adopt_rings() {
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
     // A reader of its segment has placed a sealed ring on the run's clock, perhaps elsewhere.
-    if (const RingStatus first = ring->status();
-        first.is_left_to_calendar || !fresh_clock_.suits(first, plan_.clock(), io_.now())) {
+    const RingStatus first = ring->status();
+    if (first.is_left_to_calendar || !fresh_clock_.suits(first, plan_.clock(), io_.now())) {
       newcomers_.push_back(std::move(source));
       continue;
     }
@@ -68,6 +68,7 @@ void Agent::adopt_rings() {
                     status.rank, status.ranks, cluster_.run);
       continue;
     }
+    if (first.awaits_run_clock) fresh_clock_.state_error(plan_);
     // A ring keeps a calendar that is only a little ahead, and the other hosts catch up.
     hear_clock_of(status, /*if_ended=*/false, io_.now(), plan_.clock());
     if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());

@@ -19,6 +19,18 @@ bool RingClock::suits(const RingStatus& status, const RunClock& clock, net::Time
   return now - *doubted_at_ >= kClockPatience;
 }
 
+void RingClock::state_error(Plan& plan) const {
+  state_clock_error(plan.wire().clock_is_new() ? net::Time::max() : error(), plan);
+}
+
+void state_clock_error(net::Time error, Plan& plan) {
+  const auto ms = static_cast<uint32_t>(std::clamp<int64_t>(error / 1ms, 0, kUnknownClockError));
+  if (ms <= std::max(kUsualClockErrorMs, plan.wire().clock_error_ms())) return;
+  wire::Plan fact;
+  fact.set_clock_error_ms(ms);
+  plan.learn(fact);
+}
+
 void hear_clock_of(const RingStatus& status, bool if_ended, net::Time now, RunClock& clock) {
   if (status.run_clock_ns && (if_ended || status.state == ProcessState::kRunning))
     clock.hear(*status.run_clock_ns - kShortestTickNs, now);

@@ -123,8 +123,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
                      duration_text(trace.tracer_ns()),
                      std::min(100.0 * trace.tracer_ns() / (trace.elapsed_ns() + 1), 99.0)));
   }
-  if (trace.rests_on_calendars())
-    line("Clocks", "some hosts never heard the run's clock, so their ticks may be out of step");
+  if (const std::string clocks = query::clocks_text(trace); !clocks.empty()) line("Clocks", clocks);
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
   if (const std::string deaths = query::deaths_text(trace); !deaths.empty())
     line(query::deaths_title(trace), deaths);

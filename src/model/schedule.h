@@ -18,6 +18,10 @@ constexpr int64_t tick_ns_at(uint32_t level) { return kShortestTickNs << level; 
 // The run's clock starts as the calendar and this, which is 43 years and ends a tick of any level.
 // So a recorder knows where ticks end from the moment that its ring opens.
 inline constexpr int64_t kRunClockOriginNs = tick_ns_at(kUsualTickLevel) << 30;
+// Hosts' readings of it may always differ by so much. A trace states any larger error.
+inline constexpr uint32_t kUsualClockErrorMs = 50;
+// The error between readings of two clocks.
+inline constexpr uint32_t kUnknownClockError = UINT32_MAX;
 // A process's ticks may end so far from the run's. Hosts' calendars were seen 25 to 35 ms apart.
 inline constexpr int64_t kTicksAgreeNs = 40'000'000;
 

@@ -195,6 +195,9 @@ Json describe_trace(const Trace& trace) {
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"rests_on_calendars", trace.rests_on_calendars()},
+      {"clock_error_ms", trace.clock_error_ms() == kUnknownClockError
+                             ? Json()
+                             : Json(std::max(trace.clock_error_ms(), kUsualClockErrorMs))},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
       {"may_lack_rows", trace.ended() && trace.end()->may_lack_rows()},
       {"damage", trace.damage()},
@@ -234,6 +237,16 @@ Json describe_window(const Trace& trace, const Window& window) {
 
 std::string json_string(std::string_view name) {
   return Json(valid_utf8(name)).dump(-1, ' ', /*ensure_ascii=*/true);
+}
+
+std::string clocks_text(const Trace& trace) {
+  if (trace.rests_on_calendars())
+    return "some hosts never heard the run's clock, so their ticks may be out of step";
+  if (!trace.has_clock() || trace.clock_error_ms() == 0) return "";
+  if (trace.clock_error_ms() == kUnknownClockError)
+    return "the run's clock was started again, so its hosts' times may be out of step";
+  return fmt::format("times on different hosts, and the run's length, may be off by up to {}",
+                     duration_text(trace.clock_error_ms() * 1e6));
 }
 
 }  // namespace laggard::query

@@ -44,4 +44,7 @@ nlohmann::ordered_json describe_window(const Trace& trace, const Window& window)
 // A name with any bytes as a JSON string, quotes included.
 std::string json_string(std::string_view name);
 
+// A clause on what its clocks leave in doubt. Empty if they agreed.
+std::string clocks_text(const Trace& trace);
+
 }  // namespace laggard::query

@@ -250,6 +250,9 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
   const int64_t late_ticks = busy_ticks - ticks_since(start_, start_.deadline_ticks);
   if (!piece.is_overdue && late_ticks > 0 && late_ticks <= open_ticks)
     piece.still_ns += start_.to_ns(late_ticks);
+  if (const int64_t counted = ticks_since(start_, open.counted_ticks);
+      open.counted_ticks != 0 && counted > busy_ticks)
+    piece.still_ns = std::max<int64_t>(piece.still_ns - start_.to_ns(counted - busy_ticks), 0);
   return ended;
 }
 

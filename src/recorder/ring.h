@@ -73,6 +73,8 @@ struct RingStatus {
   std::optional<int64_t> run_clock_ns{};
   // What it has taken that clock to show so far, if its ticks are too long to fit just any other.
   std::optional<int64_t> clock_by_calendar_ns{};
+  // That clock has since leapt by so much. So the ring's past may lie that far from other hosts'.
+  int64_t clock_leaps_ns = 0;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
   // It was sealed before that, so the readers of its segment place it. It must not be followed.
   bool is_left_to_calendar = false;

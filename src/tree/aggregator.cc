@@ -65,8 +65,10 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
     if (plan_.clock().is_started(io_.now()) || !is_stale_hearsay(*message, io_.calendar()))
       plan_.clock().hear(message->run_clock_ns(), io_.now());
     has_heard_others_ = true;
-    if (message->has_hello_sent_ns())
-      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_, plan_.clock());
+    if (message->has_hello_sent_ns()) {
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()),
+                                   net::Time(message->clock_error_ns()), io_, plan_.clock());
+    }
     dispatch(from, std::move(*message));
     restore_clock();
     check_clock();
@@ -206,6 +208,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       return take_hello(from, message.hello());
     case wire::Message::kClockAskedNs:
       reply.set_hello_sent_ns(message.clock_asked_ns());
+      reply.set_clock_error_ns(fresh_clock_.error().count());
       if (fresh_clock_.is_fresh()) to_peer(from, std::move(reply));
       return;
     case wire::Message::kRows:
@@ -273,7 +276,10 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
     reply_to_root();
   }
   wire::Message answer;
-  if (hello.has_sent_ns() && fresh_clock_.is_fresh()) answer.set_hello_sent_ns(hello.sent_ns());
+  if (hello.has_sent_ns() && fresh_clock_.is_fresh()) {
+    answer.set_hello_sent_ns(hello.sent_ns());
+    answer.set_clock_error_ns(fresh_clock_.error().count());
+  }
   answer.set_lost_root(misses_root());
   to_peer(from, std::move(answer));
 }
@@ -448,7 +454,8 @@ void Aggregator::settle() {
     if (root_) {
       plan_.clock().stand_in(io_.now());
       root_->advance();
-      if (root_->may_start_clock() && !plan_.clock().is_started(io_.now())) start_clock();
+      if (root_->may_start_clock() && !plan_.clock().is_started(io_.now()))
+        start_clock(/*is_new=*/!root_->has_begun_run());
       learn(wire::Plan(root_->plan()));
       LAGGARD_CHECK(!root_ || plan_.wire().epoch() == log_.epoch());
     }
@@ -461,12 +468,13 @@ void Aggregator::settle() {
 }
 
 // Others hear of it at once, or a successor might wait for a clock that nobody knows.
-void Aggregator::start_clock() {
+void Aggregator::start_clock(bool is_new) {
   plan_.clock().start(io_.now(), io_.calendar());
   fresh_clock_.vouch();
   has_read_calendar_ = true;
   wire::Plan fact;
   fact.set_clock_starter(index_ + 1);
+  fact.set_clock_is_new(is_new);
   plan_.learn(fact);
   tell_others({});
   tell_listeners(/*is_failover=*/false);
@@ -486,7 +494,7 @@ void Aggregator::restore_clock() {
   has_read_calendar_ = true;
   const bool has_moved = std::ranges::count(plan_.wire().moves(), cluster_.stores.size() + index_,
                                             &wire::Move::place) > 0;
-  if (!has_moved && behind > kClocksAgree) start_clock();
+  if (!has_moved && behind > kClocksAgree) start_clock(/*is_new=*/false);
 }
 
 // Its reading may come from a message that was seconds on its way, so it vouches for it to nobody

@@ -70,7 +70,7 @@ class Aggregator : public net::Node, private Outbox {
   void notice_pause();
   bool misses_root() const;
   bool shares_roots_lot() const;
-  void start_clock();
+  void start_clock(bool is_new);
   void check_clock();
   void restore_clock();
   void follow_election();

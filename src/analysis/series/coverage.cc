@@ -6,6 +6,7 @@
 #include <map>
 
 #include "analysis/wording/figures.h"
+#include "query/describe.h"
 
 namespace laggard::analysis {
 
@@ -52,10 +53,8 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
     sentences.emplace_back(
         "The trace was made without the word of two stores, so saved steps may be missing.");
   }
-  if (trace.rests_on_calendars()) {
-    sentences.emplace_back(
-        "Some hosts never heard the run's clock, so their ticks may be out of step.");
-  }
+  if (const std::string clocks = query::clocks_text(trace); !clocks.empty())
+    sentences.push_back("Clocks: " + clocks + '.');
   for (const std::string& flaw : trace.damage()) sentences.push_back("Damage: " + flaw);
   return sentences;
 }

@@ -193,6 +193,13 @@ struct OpenPiece {
   Adding adding;        // The only field here that the agent writes.
   uint32_t depth;
   Open stack[kMaxDepth + 1];  // The first takes the time outside every region.
+  // When a count was last added. That books no time, but the piece is still only from then on.
+  int64_t counted_ticks;
+
+  int64_t still_part(int64_t still_ticks) const {
+    const auto since = static_cast<int64_t>(static_cast<uint64_t>(last_ticks) - counted_ticks);
+    return counted_ticks == 0 ? still_ticks : std::min(std::max<int64_t>(since, 0), still_ticks);
+  }
 };
 
 struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.

@@ -82,6 +82,7 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
     if (follows_ticks()) {
       const int64_t now_ticks = ticks();
       if (!account(region).is_count() || now_ticks >= deadline_ticks_) charge(current, now_ticks);
+      if (account(region).is_count()) open_.counted_ticks = now_ticks;
     }
     // The levels of merged steps add up. One more than the limit says that they have passed it.
     fitting_ns = std::min(
@@ -282,7 +283,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.end_unix_ns = clock_.unix_ns();
   piece.begin_ns = start_.ns;
   piece.end_ns = end_ns + start_.drift_ns;
-  piece.still_ns = std::min(rate.to_ns(still.ticks), end_ns - begin_ns);
+  piece.still_ns = std::min(rate.to_ns(open_.still_part(still.ticks)), end_ns - begin_ns);
   piece.still_region = still.region;
   piece.begins_step = start_.begins_step != 0;
   piece.is_overdue = open_.is_overdue != 0;

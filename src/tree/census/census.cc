@@ -154,6 +154,7 @@ class RowCount {
 void list_starts(const TileView& tile, wire::Census& census) {
   for (const HeardProcess& process : tile.processes) {
     if (process.opened_ns) add_start(census, *process.opened_ns);
+    if (!process.opened_ns && process.recorded > tile.steps.first) census.set_some_lack_clock(true);
     if (process.opened_unix_ns != 0)
       add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
     if (process.state != wire::Rows::RUNNING && process.recorded < tile.steps.end())
@@ -209,6 +210,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
       add_opening(joined, part.first_opened_ns(), part.last_opened_ns());
     joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
     if (part.has_first_start_ns()) add_start(joined, part.first_start_ns());
+    if (part.some_lack_clock()) joined.set_some_lack_clock(true);
     if (part.some_gone()) joined.set_some_gone(true);
     const format::Placement& more = part.placement();
     for (int i = 0; i < more.hosts_size(); ++i) {

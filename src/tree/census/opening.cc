@@ -42,4 +42,13 @@ int64_t first_opened_ns(const wire::Census& census, const format::Ledger& ledger
   return std::min(census.first_opened_ns(), opening ? opening->first_ns() : INT64_MAX);
 }
 
+int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger) {
+  if (ledger.start_clock_ns() == 0) return census.first_start_ns();
+  const int64_t by_clock_ns = census.first_start_ns() - ledger.start_clock_ns();
+  const int64_t by_calendar_ns = ledger.has_last_opened_ms()
+                                     ? census.first_opened_ns() - first_opened_ns(census, ledger)
+                                     : INT64_MAX;
+  return census.first_start_ns() - std::clamp<int64_t>(by_clock_ns, 0, by_calendar_ns);
+}
+
 }  // namespace laggard::tree

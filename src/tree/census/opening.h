@@ -17,4 +17,8 @@ std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
 // The Unix time at which the first ring was opened, by the ledger or else by the census.
 int64_t first_opened_ns(const wire::Census& census, const format::Ledger& ledger);
 
+// On the run's clock. The rank that began first may have gone, and a new leaf has never heard it.
+// That clock may have been reset since, or a calendar set, so both must say that it was earlier.
+int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger);
+
 }  // namespace laggard::tree

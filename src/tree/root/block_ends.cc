@@ -26,26 +26,19 @@ constexpr uint64_t kLeastBytesForDetails = 96;
 // A field's number and length.
 constexpr uint64_t kFramingBytes = 8;
 
-// On the run's clock. The rank that began first may have gone, and a new leaf has never heard it.
-// That clock may have been reset since, or a calendar set, so both must say that it was earlier.
-int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger) {
-  if (ledger.start_clock_ns() == 0) return census.first_start_ns();
-  const int64_t by_clock_ns = census.first_start_ns() - ledger.start_clock_ns();
-  const int64_t by_calendar_ns = ledger.has_last_opened_ms()
-                                     ? census.first_opened_ns() - first_opened_ns(census, ledger)
-                                     : INT64_MAX;
-  return census.first_start_ns() - std::clamp<int64_t>(by_clock_ns, 0, by_calendar_ns);
-}
-
 // With times since the run's start.
 Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uint32_t ranks) {
   Endings endings = format::from_message(census.ends().endings(), ranks);
   const int64_t start_ns = start_of_run(census, ledger);
   if (endings.last_finish_ns > 0)
     endings.last_finish_ns = std::max<int64_t>(endings.last_finish_ns - start_ns, 0);
+  const bool has_bound = ledger.clock_error_ms() != kUnknownClockError;
+  const int64_t error_ns = has_bound ? ledger.clock_error_ms() * int64_t{1'000'000} : 0;
   for (Death& death : endings.deaths) {
-    death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns, 0);
-    if (death.latest_ns) death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns, 0);
+    death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns - error_ns, 0);
+    if (!has_bound) death.latest_ns.reset();
+    if (death.latest_ns)
+      death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns + error_ns, 0);
   }
   Endings by_calendar = format::from_message(census.ends().by_calendar(), ranks);
   // Nothing tells a rank that began late from one whose calendar is ahead, so the bounds allow

@@ -64,13 +64,28 @@ int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step
   return std::clamp<int64_t>(since_ns, 0, kLongestNs);
 }
 
-// The run's age at the step's end is no less than any rank's. That of one that began late is made
-// up to what the run's clock and the calendars both say.
-int64_t age_at(const wire::Census& census, const wire::Census::Step& step, int64_t latest_end_ns) {
+// The run's age at a step's end.
+struct Age {
+  int64_t least_ns = 0;
+  int64_t most_ns = 0;
+};
+
+// It is no less than any rank's. The run's clock makes up for one that began late. Calendars are
+// many clocks, and count only where they lie within that one's error, or some rank lacks it.
+Age age_at(const wire::Census& census, const wire::Census::Step& step,
+           const format::Ledger& ledger) {
   const int64_t own_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
-  if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns()) return own_ns;
-  const int64_t by_clock_ns = step.end_ns() - census.first_start_ns() - kClocksAgree.count();
-  return std::max(own_ns, std::min(by_clock_ns, latest_end_ns));
+  const int64_t by_calendars_ns = latest_end_ns(census, step, ledger);
+  if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns())
+    return {own_ns, by_calendars_ns};
+  const int64_t by_clock_ns = std::min(step.end_ns() - start_of_run(census, ledger), kLongestNs);
+  const int64_t error_ns =
+      std::max(ledger.clock_error_ms(), kUsualClockErrorMs) * int64_t{1'000'000};
+  if (census.some_lack_clock() || std::abs(by_calendars_ns - by_clock_ns) <= error_ns) {
+    return {std::max(own_ns, std::min(by_clock_ns - kClocksAgree.count(), by_calendars_ns)),
+            by_calendars_ns};
+  }
+  return {std::max(own_ns, by_clock_ns - error_ns), std::max(own_ns, by_clock_ns + error_ns)};
 }
 
 }  // namespace
@@ -163,8 +178,7 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const wire::Census::Step& found = census.steps(i);
     if (found.lack() != Gap::UNKNOWN) continue;
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
-    const int64_t latest_ns = latest_end_ns(census, found, ledger);
-    const int64_t age_ns = age_at(census, found, latest_ns);
+    const auto [age_ns, latest_ns] = age_at(census, found, ledger);
     // No rank measures the wait for one that began late, which is part of the first step.
     const bool began_late = step == 0 && tick_ns == 0 && found.longest_ns() > 0 &&
                             age_ns - kLateStartNs > std::max<int64_t>(found.since_open_ns(), 0);

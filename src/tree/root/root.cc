@@ -181,6 +181,7 @@ int64_t Root::launched_ns() const {
 }
 
 void Root::advance() {
+  ledger_.set_clock_error_ms(std::max(ledger_.clock_error_ms(), known_.wire().clock_error_ms()));
   clock_.set_resting(known_.awake_for(io_.now()) < kWaking);
   const bool just_settled = appending_ && !log_.appending();
   if (just_settled) {
@@ -547,6 +548,7 @@ void Root::note_need_of_clock() {
 
 void Root::append_header() {
   clock_due_at_ = io_.now();
+  has_begun_run_ = true;
   format::Manifest manifest = manifest_at(0);
   format::Header& header = *manifest.mutable_header();
   header.set_run(run_);

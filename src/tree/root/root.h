@@ -54,6 +54,8 @@ class Root : public std::enable_shared_from_this<Root> {
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;
+  // Whether it wrote the header, so that no other clock can exist.
+  bool has_begun_run() const { return has_begun_run_; }
 
   // The first proposal counts, unless the log has a footing. It is saved before any further block.
   void propose_footing(const format::Footing& footing);
@@ -128,6 +130,7 @@ class Root : public std::enable_shared_from_this<Root> {
   net::Time announced_at_;
   const net::Time elected_at_;
   net::Time clock_due_at_ = net::kNoDeadline;
+  bool has_begun_run_ = false;
   net::Time guest_waits_until_;
   Liveness liveness_;
   BlockClock clock_;
