@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "model/schedule.h"
 #include "model/sequences.h"
 #include "model/text.h"
 #include "query/endings.h"

@@ -1,5 +1,7 @@
 // The process's own recorder. It can be set up only once, so each application is a forked child.
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -299,9 +301,9 @@ TEST_F(ApplicationTest, ForkedChildRecordsNothingAndDoesNotFinish) {
     wait(nullptr);
     laggard_add(region, 1);
     laggard_step();
-    _exit(0);
+    syscall(SYS_exit_group, 0);  // Which nobody sees.
   });
-  EXPECT_EQ(only_ring()->status().state, ProcessState::kDied);
+  EXPECT_EQ(only_ring()->status().state, ProcessState::kEnded);
   ASSERT_THAT(steps_of(rows()), ElementsAre(0));
   EXPECT_THAT(rows()[0].ns, ElementsAre(1));
 }
@@ -319,6 +321,32 @@ TEST_F(ApplicationTest, ExitingCountsAsFinishingOnlyWithStatusZero) {
     EXPECT_EQ(only_ring()->status().state,
               status == 0 ? ProcessState::kFinished : ProcessState::kDied);
     EXPECT_EQ(rows().size(), status == 0 ? 2 : 1);
+  }
+}
+
+// Before Linux 6.15 the kernel tells no status once the parent has had it.
+TEST_F(ApplicationTest, AWatchedProcessThatLeavesNoWordHasDiedOnlyIfTheKernelSaysSo) {
+  utsname system{};
+  uname(&system);
+  const bool is_told = strverscmp(system.release, "6.15") >= 0;
+  for (const int status : {0, 3}) {
+    remove_all(folder_);
+    const pid_t child = fork();
+    if (child == 0) {
+      laggard_init_with(&options_);
+      laggard_step();
+      raise(SIGSTOP);
+      syscall(SYS_exit_group, status);
+    }
+    waitpid(child, nullptr, WUNTRACED);
+    const auto ring = only_ring();
+    ASSERT_EQ(ring->status().state, ProcessState::kRunning);
+    kill(child, SIGCONT);
+    waitpid(child, nullptr, 0);
+    while (ring->status().state == ProcessState::kRunning) usleep(10'000);
+    const ProcessState told = status == 0 ? ProcessState::kFinished : ProcessState::kDied;
+    EXPECT_EQ(ring->status().state, is_told ? told : ProcessState::kEnded);
+    EXPECT_EQ(only_ring()->status().state, ring->status().state) << "for a later agent";
   }
 }
 

@@ -180,7 +180,7 @@ TEST_F(TickTest, ACountLeavesTheTimeBeforeItForAToolToName) {
 }
 
 // The run's ticks end half way through the ring's own, as they may until its agent has come.
-TEST_F(TickTest, ACountInAStillPieceIsExpectedToGoToItsFirstTick) {
+TEST_F(TickTest, ACountInAStillPieceNeverGoesToTheTickBefore) {
   options_.max_regions = 3;
   open_ring();
   const int cells = recorder_->regions().find_or_add_count("cells");
@@ -198,7 +198,52 @@ TEST_F(TickTest, ACountInAStillPieceIsExpectedToGoToItsFirstTick) {
   ASSERT_GE(ring->status().steps, 2);
   const std::vector<TestRow> rows = read_rows(*ring, 0, 2);
   ASSERT_EQ(rows.size(), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows[0].ns.at(cells), 0), "7");
+  EXPECT_EQ(rows[0].header.lack, Lack::kClocksApart);
+  EXPECT_EQ(rows[1].header.lack, Lack::kClocksApart);
+}
+
+TEST_F(TickTest, ARingOfManyRegionsHoldsAnOutageBesideABlockOfHalfItsSteps) {
+  for (const uint32_t regions : {100, 150, 600}) {
+    options_ = {.grows = true, .most_growth = UINT32_MAX, .entries_with_memory = kMaxRegions};
+    open_ring(UINT32_MAX);
+    for (uint32_t region = 2; region < regions; ++region) {
+      recorder_->make_room();
+      recorder_->regions().find_or_add(std::to_string(region).c_str(), LAGGARD_WORK);
+    }
+    spend(0, 100);
+    recorder_->step(false);
+    EXPECT_GE(ring_cut_by({})->status().capacity_rows / 2, kOutageSteps) << regions;
+  }
+}
+
+TEST_F(TickTest, ASmallRingsTicksStayShorterThanTheOutage) {
+  constexpr int kRegions = 200, kOutageMs = 25'000;
+  options_ = {.ring_bytes = 32'768, .grows = true, .most_growth = UINT32_MAX};
+  open_ring(UINT32_MAX);
+  for (int region = 2; region < kRegions; ++region) {
+    recorder_->make_room();
+    recorder_->regions().find_or_add(std::to_string(region).c_str(), LAGGARD_WORK);
+  }
+  for (int visit = 0; visit < kOutageMs; ++visit) spend(visit % kRegions, 1);
+  EXPECT_LT(tick_ns_at(ring_cut_by({})->status().pace.tick_level), kOutageMs * kMs);
+}
+
+TEST_F(TickTest, ACountThatPassesItsLimitInMergedStepsLeavesTheirTimes) {
+  options_.max_regions = 3;
+  options_.ring_bytes = 300;
+  open_ring(UINT32_MAX);
+  const int cells = recorder_->regions().find_or_add_count("cells");
+  recorder_->set_count(cells, kMaxStepNs);
+  for (int step = 0; step < 100'000; ++step) {
+    recorder_->begin(0, /*lasting=*/false);
+    now_ns += 10;
+    recorder_->end(0);
+    recorder_->step(false);
+  }
+  recorder_->finish();
+  const std::vector<TestRow> rows = read_rows(*ring_cut_by(ticks(kUsualTickLevel)));
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_THAT(rows[0].ns, ElementsAre(kMs, 0, kMaxStepNs + 1));
 }
 
 TEST_F(TickTest, TheMostRegionsLastThroughTwoMinutesOfTenStepsASecond) {

@@ -333,9 +333,8 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (ring->state() != ProcessState::kRunning || is_needed(*ring, kept)) {
       tiles[tile].push_back(ring.get());
     } else {
-      const RingStatus status = status_under(plan(), *ring);
-      const bool owes_a_row = tree::has_time_without_rows(status, plan().schedule());
-      done += status.steps + (owes_a_row ? 1 : 0) <= plan().released();
+      // It also has a part of the step that was in progress.
+      done += status_under(plan(), *ring).steps < plan().released();
     }
   }
   for (const auto& [tile, rings] : tiles) {

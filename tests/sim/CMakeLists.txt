@@ -33,6 +33,8 @@ endforeach()
 add_test(NAME simulation.counts COMMAND simulation --counts --count ${seeds_per_test})
 add_test(NAME simulation.rough_counts COMMAND simulation --rough --counts --count ${seeds_per_test})
 add_test(NAME simulation.segments COMMAND simulation --segments --count ${seeds_per_test})
+math(EXPR seeds_with_full_hosts "${seeds_per_test} / 5")
+add_test(NAME simulation.full_hosts COMMAND simulation --full-hosts --count ${seeds_with_full_hosts})
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})

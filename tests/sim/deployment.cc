@@ -59,7 +59,26 @@ Deployment::Deployment(World& world, const Scenario& scenario)
 }
 
 void Deployment::let_go(uint32_t host) {
-  application.hosts()[host].stay.end == Stay::End::kLost ? remove_host(host) : ask_to_stop(host, 0);
+  if (application.hosts()[host].stay.end == Stay::End::kLost) return remove_host(host);
+  agents[host]->has_send_queues = scenario.has_full_hosts;
+  scenario.has_full_hosts ? await_sealing(host, 0, 0s, 0) : ask_to_stop(host, 0);
+}
+
+// Whatever the others suffer, an agent that is left in peace must seal unasked and on time.
+void Deployment::await_sealing(uint32_t host, uint64_t life, Time awake_for,
+                               uint64_t segment_messages) {
+  constexpr Time kLook = 100ms, kTimeToSeal = tree::kSealPatience + 2 * tree::kBeat;
+  const Machine& agent = *agents[host];
+  if (agent.life() != life) segment_messages = agent.segment_messages;
+  if (agent.segment_messages > segment_messages || run_history.ended()) return ask_to_stop(host, 0);
+  if (agent.life() != life || !agent.is_awake()) awake_for = 0s;
+  if (awake_for >= kTimeToSeal) {
+    require_custody(application, host, run_history, sound_disks());
+    return ask_to_stop(host, 0);
+  }
+  world.after(kLook, [=, this, life = agent.life()] {
+    await_sealing(host, life, awake_for + kLook, segment_messages);
+  });
 }
 
 void Deployment::remove_host(uint32_t host) {

@@ -52,6 +52,7 @@ struct Deployment {
  private:
   void let_go(uint32_t host);
   void remove_host(uint32_t host);
+  void await_sealing(uint32_t host, uint64_t life, Time awake_for, uint64_t segment_messages);
   void ask_to_stop(uint32_t host, uint64_t asked_life);
   void overhear(const store::Ask& ask);
   Machine& add_store(uint32_t index, const net::Address& address, bool replace);

@@ -71,7 +71,7 @@ TEST(Outage, ThatBeginsSecondsAfterTheLastStepIsExpectedToTakeThoseSeconds) {
 }
 
 // One host is told the run's clock before an aggregator's steady clock jumps, and the other after.
-TEST(Outage, AcrossAJumpOfTheClockIsExpectedToLengthenTheRun) {
+TEST(Outage, AcrossAJumpOfTheClockStatesItAndDoesNotLengthenTheRun) {
   Scenario scenario = plain_scenario(2, 2);
   scenario.phases = {{Gait::kEqual, 7s}};
   scenario.calendars_agree = false;
@@ -83,7 +83,62 @@ TEST(Outage, AcrossAJumpOfTheClockIsExpectedToLengthenTheRun) {
   run.world.run_until(4s);
   run.deployment.root()->jump_clock(4s);
   run.deployment.finish_run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run.trace().elapsed_ns() / 1e9, 7.5), "7.5");
+  EXPECT_LE(run.trace().elapsed_ns() / 1e9, 7.5);
+  EXPECT_NEAR(run.trace().clock_error_ms(), 4000, 50);
+}
+
+TEST(Outage, OfAllWhoKnowTheClockLeavesItsErrorUnknown) {
+  NamedRun run(0, scenario_in_ticks(2, 2, 60s, [](Program&) {}));
+  run.world.is_severed = [&](const Machine& from, const Machine& to) {
+    const bool is_early = run.world.now() < 10s;
+    const Machine* const cut_off = run.deployment.agents[is_early ? 1 : 0];
+    return (&from == cut_off || &to == cut_off) && run.world.now() < 45s;
+  };
+  run.world.run_until(9s);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(2s);
+  run.deployment.finish_run();
+  EXPECT_EQ(run.trace().clock_error_ms(), kUnknownClockError);
+}
+
+TEST(SlowLink, GivesTheClockAnErrorOfItsRoundTrip) {
+  for (const Time delay : {0ms, 300ms}) {
+    NamedRun run(0, scenario_in_ticks(2, 2, 20s, [](Program&) {}));
+    run.deployment.agents[1]->link_delay = delay;
+    run.deployment.finish_run();
+    EXPECT_NEAR(run.trace().clock_error_ms(), delay / 1ms, 20);
+  }
+}
+
+// The late rank's age says too little, and so does its calendar.
+TEST(LateRank, WithACalendarThatIsBehindDoesNotShortenTheRun) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.phases = {{Gait::kEqual, 18s}};
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) part.windows = Windows::kSteps;
+    program.parts[0].steps = program.parts[1].steps = 40;
+    program.parts[1].starts_at = 6s;
+  };
+  NamedRun run(0, scenario);
+  run.deployment.application.hosts()[1].clock.calendar_ahead -= 6s;
+  run.deployment.finish_run();
+  const Process& late = run.deployment.application.processes()[1];
+  EXPECT_NEAR(run.trace().elapsed_ns() / 1e9, late.steps.back().ended_at / 1.0s, 0.5);
+}
+
+// The other rank's steps lie beside the first one's last, and its calendar is an hour ahead.
+TEST(FinishedRank, AddsNoOverlapToTheRunWhateverTheCalendars) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.phases = {{Gait::kEqual, 10s}};
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) part.windows = Windows::kSteps;
+    program.parts[0].step_time = 2s;
+    program.parts[0].steps = 4;
+    program.parts[1].steps = 40;
+  };
+  NamedRun run(0, scenario);
+  run.deployment.application.hosts()[1].clock.calendar_ahead += 1h;
+  run.deployment.finish_run();
+  EXPECT_LE(run.trace().elapsed_ns() / 1e9, 10.5);
 }
 
 TEST(Outage, ThatNeverEndsIsNotBlamedOnTheRingsThatItFills) {

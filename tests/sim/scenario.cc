@@ -172,9 +172,23 @@ void add_ends(Scenario& s, Random& random) {
   s.loses_host = s.hosts > 1 && random.one_in(8) && !s.patient;
 }
 
+Scenario draw_with_full_hosts(Random& random) {
+  Scenario s = draw_with_rows(random);
+  while (s.kind != Scenario::Kind::kRoomy || s.short_of_budget || s.steps > 100)
+    s = draw_with_rows(random);
+  s.has_full_hosts = s.ranks_in_order = s.gives_back_host = true;
+  s.hosts = 2;
+  s.ranks = 2 * random.pick({128, 192, 256});
+  s.settings.tile_ranks = random.pick({128, 256, 512});
+  s.settings.block_steps = std::max(s.settings.block_steps, 16U);
+  s.piece_bytes = 1'000'000;
+  return s;
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random, const Choices& chosen) {
+  if (chosen.full_hosts) return draw_with_full_hosts(random);
   const bool is_timed = chosen.timed || chosen.rough;
   Scenario scenario = is_timed ? draw_timed(random, chosen) : draw_with_rows(random);
   if (!is_timed && chosen.no_deadline) {

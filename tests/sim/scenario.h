@@ -28,6 +28,7 @@ struct Choices {
   bool rough = false;        // Implies `timed`.
   bool segments = false;     // A host is given back, and its segments meet faults of their own.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
+  bool full_hosts = false;   // One with over a hundred ranks is given back, and must seal unasked.
 };
 
 struct Scenario {
@@ -52,7 +53,8 @@ struct Scenario {
   uint32_t aggregators_on_a_host = 0;
   uint32_t ring_rows = 1;
   bool ranks_in_order = false;  // Or else each is on any host.
-  bool patient = false;         // Processes wait for room in their rings.
+  bool has_full_hosts = false;
+  bool patient = false;  // Processes wait for room in their rings.
   bool has_counts = false;
   bool short_of_budget = false;
   bool noisy_waits = false;  // And nearly even work.

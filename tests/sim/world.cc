@@ -45,8 +45,18 @@ Time Machine::calendar() { return world_.now() + 1'800'000'000s; }
 uint64_t Machine::random() { return random_.next(); }
 
 void Machine::send(const net::Address& to, net::Service service, net::Bytes message) {
+  constexpr size_t kLargeBytes = 8192;
+  if (has_send_queues && message->size() >= kLargeBytes) large_message_sent_at_[to] = now();
+  segment_messages += service == net::Service::kSegments;
   world_.send(*this, to, service, std::move(message));
 }
+
+Time Machine::sending_at(const net::Address& peer) {
+  const auto sent = large_message_sent_at_.find(peer);
+  return sent != large_message_sent_at_.end() && now() - sent->second < 1ms ? now() : net::kAtOnce;
+}
+
+bool Machine::is_awake() const { return node_ && world_.now() >= paused_until_; }
 
 void Machine::hang_up(const net::Address& peer) { world_.hang_up(*this, peer); }
 

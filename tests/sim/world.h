@@ -40,6 +40,7 @@ class Machine final : public net::Io {
   void send(const net::Address& to, net::Service service, net::Bytes message) override;
   void hang_up(const net::Address& peer) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
+  Time sending_at(const net::Address& peer) override;
 
   void start();
   // Kills the process. It starts again after `downtime`.
@@ -47,6 +48,7 @@ class Machine final : public net::Io {
   void request_stop();
   void pause(Time duration);
   void jump_clock(Time by);
+  bool is_awake() const;
   bool has_clock_jumped() const { return jumped_ != 0s; }
   Time first_jump_at() const { return first_jump_at_; }
   // Kills the process for good, and nobody is told.
@@ -68,7 +70,9 @@ class Machine final : public net::Io {
   Time link_delay{};
   uint64_t link_bytes_a_second = 0;
   std::map<size_t, Time> link_free_at;  // By receiver.
+  bool has_send_queues = false;         // In which it sees a large message for a moment.
   uint64_t offloads = 0;
+  uint64_t segment_messages = 0;  // That it has sent.
   Time time_taken{};  // Of a real core, if the world times events. A node's idle ticks take none.
 
   // For World: calls `event` on the process, unless that has died since its life `life` began.
@@ -96,6 +100,7 @@ class Machine final : public net::Io {
   Time first_jump_at_ = Time::max();
   bool is_removed_ = false;
   Time paused_until_{};
+  std::map<net::Address, Time> large_message_sent_at_;
   std::deque<std::function<void()>> held_;  // What happened during a pause.
 };
 

@@ -321,7 +321,6 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   constexpr uint64_t kPlenty = 4;
   options.max_regions += options.tools_regions;
   const RingShape shape = shape_for(options, room_bytes);
-  options.step_bytes = step_bytes_for(options, room_bytes);
   if (!options.grows) return shape;
   const bool may_be_long = may_write(ring_file_bytes(shape));
   if (room_bytes >= kLeastRoomToGrow && may_be_long) {
@@ -344,9 +343,7 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   options.max_regions = std::min(
       std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions,
       kMaxRowValues);  // The early names may have the tool's count.
-  room_bytes = std::min(room_bytes, kLeastRoomToGrow);
-  options.step_bytes = step_bytes_for(options, room_bytes);
-  return shape_for(options, room_bytes);
+  return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
 }
 
 int fill(const Descriptor& folder, const Descriptor& file, Options options, Recorder** recorder) {

@@ -39,8 +39,6 @@ uint64_t least_tick_bytes(uint32_t regions) {
   return 2 * kTickDoublings * piece_bytes(regions, false);
 }
 
-}  // namespace
-
 uint32_t step_bytes_for(const Options& options, uint64_t room_bytes) {
   const uint64_t usual_bytes = std::max(
       kUsualStepBytes, options.grows ? 0 : kRingSteps * piece_bytes(options.max_regions, false));
@@ -50,7 +48,9 @@ uint32_t step_bytes_for(const Options& options, uint64_t room_bytes) {
   return std::max(round_up(bytes, 8), piece_bytes(first_regions(options), true));
 }
 
-RingShape shape_for(const Options& options, uint64_t room_bytes) {
+}  // namespace
+
+RingShape shape_for(Options& options, uint64_t room_bytes) {
   uint64_t name_bytes =
       options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes);
   // The program holds these names' numbers already, so none can be refused.
@@ -61,7 +61,7 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
   const size_t pieces =
       round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
 
-  uint64_t ring_bytes = step_bytes_for(options, room_bytes);
+  uint64_t ring_bytes = options.step_bytes = step_bytes_for(options, room_bytes);
   if (options.windows != Windows::kSteps) {
     // A host that is short of memory gets long ticks rather than no ring.
     const uint64_t least_bytes = std::min(least_tick_bytes(first_regions(options)), room_bytes / 2);

@@ -9,10 +9,8 @@
 namespace laggard {
 
 // The sizes that `options` leaves open are chosen so that the file takes about `room_bytes` at
-// most.
-RingShape shape_for(const Options& options, uint64_t room_bytes);
-// As in RingHeader.
-uint32_t step_bytes_for(const Options& options, uint64_t room_bytes);
+// most. It fills in `options.step_bytes`.
+RingShape shape_for(Options& options, uint64_t room_bytes);
 // The part of the region table that has memory from the start.
 uint32_t first_table_bytes(const RingShape& shape, const Options& options);
 // Likewise of the room to grow.

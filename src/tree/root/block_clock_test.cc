@@ -169,6 +169,14 @@ TEST_F(BlockClockTest, SavesWhatIsWholeSoonAfterAHang) {
   EXPECT_FALSE(clock_.due_block(8s)->give_up_on_late_rows);
 }
 
+TEST_F(BlockClockTest, AWideBlockLeavesARingItsRoomForAnOutage) {
+  wire::Progress progress = running(1600, 1600);
+  progress.set_ring_rows(1600);
+  clock_.observe(progress, 1s);
+  clock_.widen_to(1024);
+  EXPECT_EQ(clock_.due_block(1s)->steps.count, 1600 - kOutageSteps);
+}
+
 TEST_F(BlockClockTest, WidensAsFarAsHalfARingAndWaitsForThat) {
   clock_.observe(running(100, 100), 1s);
   EXPECT_TRUE(clock_.due_block(1s)->can_widen);
