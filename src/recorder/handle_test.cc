@@ -187,13 +187,15 @@ TEST_F(HandleTest, RefusesBadOptionsAndFoldersThatOthersCanWrite) {
   EXPECT_EQ(open_another(), LAGGARD_SYSTEM);
 }
 
-TEST_F(HandleTest, NoRoomForTheRingIsAFailureThatLeavesNothing) {
+TEST_F(HandleTest, NoRoomForTheRingIsAFailureThatLeavesOnlyWordOfThat) {
   const auto open_with_small_files = [&] {
     const rlimit limit{4096, 4096};
     setrlimit(RLIMIT_FSIZE, &limit);
     _exit(-open_another());
   };
   EXPECT_EXIT(open_with_small_files(), testing::ExitedWithCode(-LAGGARD_SYSTEM), "");
+  EXPECT_EQ(only_ring()->status().unreadable, Lack::kNoRing);
+  remove_all(folder_ / kUnmadeName);
   EXPECT_TRUE(is_empty(folder_));
 }
 

@@ -26,6 +26,11 @@ uint64_t round_up(uint64_t bytes, uint64_t multiple) {
 // A ring that grows has room for the widest piece of so many of the program's regions at first.
 constexpr uint32_t kFirstWidestRegions = 2 * kNearRegions;
 
+// The last piece may be a wide one.
+uint64_t outage_bytes_for(uint32_t regions) {
+  return (kRingSteps + 1) * piece_bytes(regions, false);
+}
+
 uint32_t first_regions(const Options& options) {
   return options.max_regions - (options.grows ? kMaxRegions + kMaxCounts - kFirstWidestRegions : 0);
 }
@@ -40,8 +45,8 @@ uint64_t least_tick_bytes(uint32_t regions) {
 }
 
 uint32_t step_bytes_for(const Options& options, uint64_t room_bytes) {
-  const uint64_t usual_bytes = std::max(
-      kUsualStepBytes, options.grows ? 0 : kRingSteps * piece_bytes(options.max_regions, false));
+  const uint64_t usual_bytes =
+      std::max(kUsualStepBytes, options.grows ? 0 : outage_bytes_for(options.max_regions));
   const uint64_t bytes = options.ring_bytes != 0
                              ? options.ring_bytes
                              : std::clamp(room_bytes / 2, kLeastStepBytes, usual_bytes);
@@ -94,7 +99,7 @@ uint32_t first_growth_bytes(const RingShape& shape, const Options& options) {
 }
 
 uint32_t growth_for(uint32_t entries, uint32_t step_bytes) {
-  const uint64_t outage_bytes = step_bytes != 0 ? kRingSteps * piece_bytes(entries, false) : 0;
+  const uint64_t outage_bytes = step_bytes != 0 ? outage_bytes_for(entries) : 0;
   const uint64_t for_steps = outage_bytes - std::min<uint64_t>(outage_bytes, step_bytes);
   const auto tick_bytes = [](uint32_t regions) {
     return least_tick_bytes(regions) + spare_tick_bytes(regions);
