@@ -31,9 +31,19 @@ def group_balances(read: Reading, at_most: str, over_all: str, each: str) -> Non
 
 @says(r"^Slow group", clause=True)
 def slow_group(read: Reading) -> None:
-    """Its ranks are one component, which has more work than any other, or will once those above it are fixed."""
+    """Its ranks are one component. If it comes first, that has more work than any other."""
+    read.check("slow group", read.finding["ranks"] in [list(ranks) for ranks in read.program.groups.values()])
+    if read.finding is read.report["findings"][0]:
+        sets_the_pace(read)
+    else:
+        read.check("slow group", "sets the pace once" in read.finding["text"])
+
+
+@says(r"^It sets the pace once")
+def sets_the_pace(read: Reading) -> None:
+    """It has more work than any other component, or will once those above it are fixed."""
     groups = [list(ranks) for ranks in read.program.groups.values()]
     first = read.finding is read.report["findings"][0]
     totals = (read.values[read.steps()] if first else read.rest())[:, :, read.program.work].sum((0, 2))
     slowest = groups[np.argmax([totals[ranks].mean() for ranks in groups])]
-    read.check("slow group", len(groups) > 1 and read.finding["ranks"] == slowest)
+    read.guess("slow group", len(groups) > 1 and read.finding["ranks"] == slowest)

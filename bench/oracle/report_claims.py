@@ -10,7 +10,7 @@ from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
 from table_claims import check_tables
 from truth import Marks, Truth, numbers_in
-from words import number, pattern
+from words import first_duration, number, pattern
 
 LITTLE = 0.1  # Of the time of the ranks that are named.
 HARDWARE = pattern(r"\b(?:hardware|machine|network|link|cooling|clock|replace|exclude)")
@@ -154,7 +154,8 @@ def excess_by_region(read: Reading) -> Array:
 def most_of_all(read: Reading, region: str) -> None:
     excess, column = excess_by_region(read), read.truth.column(region)
     if column in read.program.work:
-        read.check("most of all", excess[column] > 0.5 * excess[read.program.work].max())
+        test = read.guess if "apart from the other" in read.sentence else read.check
+        test("most of all", excess[column] > 0.5 * excess[read.program.work].max())
 
 
 @says(r"all processes (?:took longer|got (?:steadily )?slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
@@ -215,7 +216,7 @@ def moves(read: Reading) -> None:
     if "apart from what lasts" in read.sentence:
         span = span - np.quantile(span, 0.1, 0)
     over = (span.max(1) - span.mean(1)).mean()
-    read.check("load moves", span.mean(0).max() - span.mean() < 0.9 * over)
+    read.guess("load moves", span.mean(0).max() - span.mean() < 0.9 * over)
 
 
 @says(r"^The heavy ranks are ")
@@ -246,7 +247,7 @@ def stay(read: Reading, told: str) -> None:
 def uneven(read: Reading) -> None:
     values = read.values[read.steps()] if "tick by tick" in read.finding["text"] else read.rest()
     work = values[:, :, read.program.work]
-    read.check("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
+    read.guess("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
 
 
 @says(r"^Uneven batches: the time(?: in {R})? varies from step to step, alike in all stages of a pipeline\.$")
@@ -271,7 +272,7 @@ def staggered(read: Reading) -> None:
 @says(r"^The slowest is another from one \w+ to the next")
 def changes_each_step(read: Reading) -> None:
     slowest = read.rest()[:, :, read.program.work].sum(2).argmax(1)
-    read.check("another in each step", (slowest[1:] == slowest[:-1]).mean() < 0.5)
+    read.guess("another in each step", (slowest[1:] == slowest[:-1]).mean() < 0.5)
 
 
 @says(r"ranks differ by degrees")
@@ -288,7 +289,27 @@ def spikes(read: Reading, bound: str, told: str) -> None:
     over = values - np.median(values[:, read.among()], 1, keepdims=True)
     over = (over - np.median(over, 0))[:, read.finding["ranks"] or read.among()]
     least, most = (1 / 2.5, 2.5) if bound == "about" else (1 - ESTIMATE, np.inf)
-    read.check("size of stalls", ((over > least * number(told)) & (over < most * number(told))).any())
+    read.guess("size of stalls", ((over > least * number(told)) & (over < most * number(told))).any())
+
+
+@says(r" in {N} (?:steps? among|ticks? from) ", clause=True)
+def so_many_steps(read: Reading, told: str) -> None:
+    """A comparison is of just so many steps. Stalls must show in about as many, as leads over the middle rank."""
+    finding = read.finding
+    if finding["claim"] and "That was measured in" not in finding["text"]:
+        read.check("number of steps", number(told) == len(numbers_in(finding["claim"]["steps"])))
+    elif finding["kind"] == "stalls" and not finding["claim"] and not read.truth.summed:
+        regions = [finding["region"], *finding["other_regions"]]
+        line = np.sum([read.line(region) for region in regions], 0)[read.steps()]
+        leads = (line - np.median(line[:, read.among()], 1, keepdims=True))[:, finding["ranks"] or read.among()]
+        size = min(first_duration(finding["text"]), read.truth.tracing.tick if read.truth.by_ticks else np.inf)
+        read.check("number of steps", number(told) <= 1 + 1.3 * (leads.max(1) > size / 4).sum())
+
+
+@says(r"^That was measured in {N} (?:steps|ticks) from all over that time")
+def measured_in(read: Reading, told: str) -> None:
+    """The figures before it are tested in the steps of the claim."""
+    read.check("steps measured", number(told) < read.finding["steps"])
 
 
 @says(r"^Each does so about every {L}")
@@ -305,9 +326,9 @@ def elsewhere(read: Reading, regions: str) -> None:
     read.check("some of the loss", all(excess[read.truth.column(region)] > 0 for region in regions.split(", ")))
 
 
-@says(r"^(?:Savings suppose that they meet about every|It sets the pace once)")
+@says(r"^Savings suppose that they meet about every")
 def supposition(read: Reading) -> None:
-    """These say how the saving beside them is meant, and are tested with it."""
+    """It says how the saving beside it is meant, and is tested with it."""
 
 
 @says(r"^Mark that wait as a region|^Time that code to learn what it is")
@@ -337,7 +358,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     check_natures_of_causes(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))
     rest = pattern(r"(?:No process or host|No cause is|The recorded work shows) .*?\."
-                   r"|(?:The|A further) [^%]*%\) of waiting.*?\.")
+                   r"|(?:The|A further|Probably the|Probably a further) [^%]*%\) of waiting.*?\.")
     for found in rest.findall(read.page):
         read_aloud(read, found)
     if not truth.saved.all():

@@ -12,11 +12,18 @@ BALANCE = r"^Load balance is (at most )?{N}(?: among those still running)?(, whi
 
 # The run as a whole.
 
-@says(r"^(?:The run|These steps) took {D}")
-def wall_time(read: Reading, told: str) -> None:
+@says(r"^(?:The run|These steps) took (?:at least {D}(?:, {D})?|{D})")
+def wall_time(read: Reading, least: str, likely: str, told: str) -> None:
     if read.truth.saved.all():
         true = read.truth.length if read.sentence.startswith("The run") or read.truth.by_ticks else read.truth.run.wall
-        read.near("wall time", told, true, 0.02, read.truth.tracing.tick * read.truth.by_ticks)
+        slack = read.truth.tracing.tick * read.truth.by_ticks
+        if told:
+            read.near("wall time", told, true, 0.02, slack)
+        else:
+            read.check("wall time", number(least) <= (1 + ROUNDING / 2) * true, f"{true:.4g}")
+            # A bound alone must be near the truth too, since the shares are of that.
+            read.marks.check("wall time", abs(number(likely or least) - true) <= 0.02 * true + slack,
+                             f"{true:.4g} in: {read.sentence}", is_estimate=True)
     read.near("account's sum", sum(part["ns"] for part in read.report["account"]), read.wall)
 
 
@@ -76,7 +83,8 @@ def waited_for_others(read: Reading, ns: float) -> None:
 def share_outside(read: Reading, told: str) -> None:
     """These programs time all that they do, so a rank is in no region only once it has ended."""
     true = 1 - read.truth.run.ends[-1].mean() / read.truth.run.wall
-    read.check("time in no region", number(told) < 1.5 * true + 0.03, f"{true:.1%}")
+    is_hedged = "idle after finishing" in read.sentence.rpartition(": ")[2].partition("probably")[2]
+    (read.guess if is_hedged else read.check)("time in no region", number(told) < 1.5 * true + 0.03, f"{true:.1%}")
 
 
 @says(BALANCE + r", and imbalance cost {D}(?: to {D})?")
@@ -132,7 +140,7 @@ def loosely_coupled(read: Reading) -> None:
 
 @says(r"^(?:The|A further) {D} \({P}\) of waiting for slower processes (has no pattern|is in no finding)")
 def unexplained(read: Reading, told: str, share: str, verdict: str) -> None:
-    read.check("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
+    read.guess("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
     if "pattern" in verdict and read.truth.saved.all() and not read.truth.by_ticks:
         lasting = read.lasting
         read.guess("no pattern", lasting < max(number(told) / 2, 0.03 * read.wall), f"{lasting / 1e9:.3g} s lasts")

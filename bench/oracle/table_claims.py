@@ -22,13 +22,19 @@ def change(read: Reading, before: str, after: str) -> None:
     inside[told["step"]:told["until_step"]] = True
     counted = np.ones(len(read.work), bool)
     counted[numbers_in(told["left_out_steps"]) if told["left_out_steps"] else []] = False
+    in_time = np.arange(len(counted)) < (told.get("hang_step") or len(counted))
+    if not in_time.all():
+        hangs = [of["first_step"] for of in read.report["findings"] if of["kind"] == "standstill"]
+        read.check("steps left out", told["hang_step"] in hangs and "That is before the hang" in read.page)
     if not counted.all():
         # Only lone spikes may be left out. A very short step counts for no more than it costs.
-        means = read.work.mean(1)[read.truth.saved]
-        over = (read.work.max(1)[read.truth.saved] - means) / np.maximum(means, 0.1 * means.mean())
+        seen = read.truth.saved & in_time
+        means = read.work.mean(1)[seen]
+        over = (read.work.max(1)[seen] - means) / np.maximum(means, 0.1 * means.mean())
         lasting = np.median(np.lib.stride_tricks.sliding_window_view(over, 3), 1).max()
-        read.check("steps left out", (over[~counted[read.truth.saved]] > 1.99 * lasting).all())
+        read.check("steps left out", (over[~counted[seen]] > 1.99 * lasting).all())
         read.check("steps left out", f"leaves out {(~counted).sum():,} step" in read.page)
+    counted &= in_time
     for key, printed, steps in (("after", after, inside & counted), ("before", before, ~inside & counted)):
         if not read.work[steps].any():
             return read.check("a balance without work", False)

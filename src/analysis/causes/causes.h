@@ -15,8 +15,6 @@ namespace laggard::analysis {
 using Kind = Finding::Kind;
 using Shape = When::Shape;
 
-// A part of the run, or of the work, bears a claim out if it shows this share of the excess.
-inline constexpr double kBorneOut = 0.35;
 // Nothing is said of "every" step unless this share shows it.
 inline constexpr double kNearlyAll = 0.8;
 

@@ -1,5 +1,6 @@
-// Measures a finding's comparison on the untouched values, and gives it no more of a kind, a shape
-// and regions than that bears out.
+// Says whom a candidate's ranks are to be compared with, and gives it the kind that the sample's
+// untouched values suggest. The figures here serve the pricing. Those that a reader gets are
+// measured by the last pass.
 #include <algorithm>
 #include <map>
 #include <numeric>
@@ -9,33 +10,13 @@
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
+#include "analysis/sample/readings.h"
 #include "analysis/sample/rhythm.h"
 #include "analysis/sample/ticks.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
-
-// The means of one rank in one step of a plane, which stands for `steps`.
-struct Reading {
-  uint32_t plane = 0;
-  double steps = 1;
-  double ns = 0;
-  double peers_ns = 0;
-  double unit = 1;  // See unit_of().
-
-  double excess_ns() const { return ns - peers_ns; }
-};
-using Readings = std::vector<Reading>;
-
-double mean_of(std::span<const Reading> readings, auto figure) {
-  const std::vector<double> steps = mapped(readings, &Reading::steps);
-  return readings.empty() ? 0 : dot(steps, mapped(readings, figure)) / sum(steps);
-}
-
-double excess_of(std::span<const Reading> readings) {
-  return mean_of(readings, &Reading::excess_ns);
-}
 
 // The planes that a cause touched. Short ticks have been averaged with those around them, so of
 // those it is only the ones that share no tick. A period is that of the first removal alone.
@@ -52,7 +33,7 @@ Readings planes_of(const Replay& replay, const Cause& cause) {
   Readings readings;
   const size_t reach = cause.kind() == Kind::kSlowdown ? 0 : replay.blurred_reach();
   for (const auto& [plane, steps] : weights) {
-    if (readings.empty() || plane > readings.back().plane + 2 * reach)
+    if (readings.empty() || plane > readings.back().place + 2 * reach)
       readings.push_back({plane, steps, 0, 0, unit_of(replay.series, replay.moment(plane))});
   }
   return readings;
@@ -61,12 +42,12 @@ Readings planes_of(const Replay& replay, const Cause& cause) {
 std::vector<StepRange> steps_of(const Replay& replay, const Claim& claim,
                                 const Readings& readings) {
   std::vector<StepRange> steps = mapped(readings, [&](const Reading& of) {
-    return replay.blurred_reach() > 0 && !claim.ranks.empty() ? steps_behind(replay, of.plane)
-                                                              : replay.moment(of.plane).steps;
+    return replay.blurred_reach() > 0 && !claim.ranks.empty() ? steps_behind(replay, of.place)
+                                                              : replay.moment(of.place).steps;
   });
   Removal removal = {claim.ranks, {}};
   const std::vector<double> touched =
-      replay.weigh({{}, mapped(readings, &Reading::plane)}, removal);
+      replay.weigh({{}, mapped(readings, &Reading::place)}, removal);
   for (size_t i = 0; i < touched.size(); ++i) {
     if (touched[i] > 0) steps.push_back(replay.series.moments[i].steps);
   }
@@ -79,17 +60,17 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     Reading& of = readings[i];
     // Absent ranks are no evidence, while there is any other.
     const auto witnesses = [&](const std::vector<uint32_t>& ranks) {
-      auto running = present(replay.trace, replay.moment(of.plane).steps.first, ranks);
+      auto running = present(replay.trace, replay.moment(of.place).steps.first, ranks);
       return running.empty() ? ranks : running;
     };
     const std::vector<uint32_t> peers = witnesses(claim.peers);
-    of.ns = mean(replay.seen().totals(of.plane, columns, witnesses(claim.ranks)));
-    of.peers_ns = mean(replay.seen().totals(of.plane, columns, peers));
+    of.ns = mean(replay.seen().totals(of.place, columns, witnesses(claim.ranks)));
+    of.peers_ns = mean(replay.seen().totals(of.place, columns, peers));
     if (replay.blurred_reach() > 0 || (columns.size() > 1 && claim.column)) return;
     // Decoding may miss a small region's level, but its longest time and its mean are exact. The
     // peers have at least what is left if all others took the longest.
-    const Load exact = replay.load(of.plane, columns.size() == 1 ? columns[0] : Where());
-    const double others = replay.moment(of.plane).running_ranks / (peers.size() + 0.0) - 1;
+    const Load exact = replay.load(of.place, columns.size() == 1 ? columns[0] : Where());
+    const double others = replay.moment(of.place).running_ranks / (peers.size() + 0.0) - 1;
     of.ns = std::min(of.ns, exact.max_ns);
     if (!claim.peers.empty() && others > 0)
       of.peers_ns = std::max(of.peers_ns, exact.mean_ns - others * exact.imbalance_ns());
@@ -99,58 +80,6 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
 
 Readings read(const Replay& replay, const Claim& claim, Readings readings) {
   return read(replay, claim, columns_in(replay.trace, claim.column), std::move(readings));
-}
-
-// Decoding moves ranks that are alike by the same amount, so their errors do not cancel. The exact
-// sums show by how much. That is not the doing of a few slow ranks, which the lists hold.
-void correct_by_sums(const Replay& replay, const Claim& claim, Shape shape, Readings& readings) {
-  const Sample& values = replay.recorded;
-  const bool has_whole_windows =
-      values.whole() && (shape == Shape::kAlways || readings.size() >= kFewPlanes);
-  if (!replay.trace.presence().all_stay() || replay.rank_count() < values.ranks() ||
-      (replay.is_summed() && !has_whole_windows))
-    return;
-  const Readings some = replay.is_summed() ? readings : thinned<Reading>(readings, 2 * kFewPlanes);
-  const double steps = sum_of(some, &Reading::steps);
-  const double own_weight = claim.ranks.size() > kSlowest ? kYardstickQuantile : 0;
-  const std::vector<size_t> columns = columns_in(replay.trace, claim.column);
-  // By column: the decoded mean of the ranks and what it lacks, and the same of their peers.
-  const auto lacks_ns = query::parallel_map(columns.size(), [&](size_t i) {
-    std::vector<double> ns(values.ranks());
-    double exact_ns = 0;
-    double error_ns = 0;
-    for (const Reading& of : some) {
-      const double share = of.steps / steps;
-      for (size_t rank = 0; const float own_ns : values.line(of.plane, columns[i]))
-        ns[rank++] += share * own_ns;
-      exact_ns += share * replay.load(of.plane, columns[i]).mean_ns * ns.size();
-      error_ns += share * values.error_ns(of.plane, columns[i]);
-    }
-    const auto working = [](std::span<const double> of) {
-      return 1.0 * of.size() - std::ranges::count(of, 0.0);
-    };
-    const double own = working(pick(ns, claim.ranks));
-    const double each_ns =
-        std::clamp((exact_ns - sum(ns)) / std::max(working(ns) - (1 - own_weight) * own, 1.0),
-                   -error_ns, error_ns);
-    return std::array{mean(pick(ns, claim.ranks)), each_ns * own_weight * own / claim.ranks.size(),
-                      mean(pick(ns, claim.peers)),
-                      each_ns * working(pick(ns, claim.peers)) / claim.peers.size()};
-  });
-  const auto factor = [&](size_t place, double Reading::*side) {
-    const double decoded_ns = sum_of(lacks_ns, [&](const auto& of) { return of[place]; });
-    const double lack_ns = sum_of(lacks_ns, [&](const auto& of) { return of[place + 1]; });
-    // The exact bounds have made up a part of that, unless ticks were averaged.
-    const double read_ns = replay.blurred_reach() > 0 ? decoded_ns : mean_of(some, side);
-    const double share = (decoded_ns + lack_ns - read_ns) / (read_ns + 1);
-    // The sums are rough too.
-    return std::abs(share) < kLeastSaving / 2 || share * lack_ns <= 0 ? 1
-                                                                      : std::max(1 + share, 0.0);
-  };
-  const double own = factor(0, &Reading::ns);
-  const double peers = factor(2, &Reading::peers_ns);
-  for (Reading& of : readings)
-    std::tie(of.ns, of.peers_ns) = std::pair(own * of.ns, peers * of.peers_ns);
 }
 
 // All ranks beside their own usual time. The exact series has both, but of steps that lost their
@@ -166,7 +95,7 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
     return finding.shape == Shape::kDrift
                ? series.moments[i].steps.overlaps(start)
                : !std::ranges::binary_search(readings, replay.sample.plane_for(i), {},
-                                             &Reading::plane);
+                                             &Reading::place);
   };
   const auto usual = filtered(indexes(series.moments.size()), is_usual);
   const auto usual_ns =
@@ -176,66 +105,19 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
   const double peers_ns = is_widened ? dot(usual_ns, steps) / sum(steps) : median(usual_ns);
   for (Reading& of : readings)
     std::tie(of.ns, of.peers_ns) =
-        std::pair(mean_ns(replay.sample.moment_of(of.plane)), peers_ns * of.unit);
+        std::pair(mean_ns(replay.sample.moment_of(of.place)), peers_ns * of.unit);
   return readings;
 }
 
-std::vector<double> excess_by_quarter(std::span<const Reading> readings) {
-  const size_t count = std::min<size_t>(readings.size(), 4);
-  return mapped(indexes(count), [&](size_t i) {
-    const auto part =
-        readings.first(readings.size() * (i + 1) / count).subspan(readings.size() * i / count);
-    return excess_of(part) / mean_of(part, &Reading::unit) * mean_of(readings, &Reading::unit);
+// A tick may lie anywhere in a step, and averaging ticks fills the holes. The exact series shows
+// them.
+bool has_lulls(const Replay& replay, const Claim& claim, const Readings& readings) {
+  const double wall_ns = mean_of(readings, [&](const Reading& of) {
+    return replay.moment(of.place).wall_ns / replay.moment(of.place).steps.count;
   });
-}
-
-// Whether the ranks are no slower at all in a good part of the steps in which their region ran,
-// beyond what noise does.
-bool has_holes(const Replay& replay, const Claim& claim, const Readings& readings) {
-  // A tick may lie anywhere in a step, and averaging ticks fills the holes.
-  if (replay.series.in_ticks()) {
-    const double wall_ns = mean_of(readings, [&](const Reading& of) {
-      return replay.moment(of.plane).wall_ns / replay.moment(of.plane).steps.count;
-    });
-    const double others = 1 - 1.0 * claim.ranks.size() / replay.rank_count();
-    const double lead = kBorneOut * others * excess_of(readings) / wall_ns;
-    return share_of_lulls(replay.trace, replay.series, claim.column, lead, others) >
-           1 - kNearlyWhole;
-  }
-  const Readings ran =
-      filtered(readings, [](const Reading& of) { return of.ns + of.peers_ns > 0; });
-  const double excess_ns = excess_of(ran);
-  return excess_ns > kDeviationsApart * jitter(mapped(ran, &Reading::excess_ns)) &&
-         mean_of(ran, [&](const Reading& of) {
-           return of.excess_ns() < kLargeLoss * excess_ns ? 1.0 : 0;
-         }) > 1 - kNearlyWhole;
-}
-
-// Each quarter lies above the last, and no one step up makes most of the climb.
-bool climbs(std::span<const Reading> readings) {
-  const std::vector<double> quarters = excess_by_quarter(readings);
-  const auto breaks = [&](double a, double b) {
-    return b <= a || b - a > (1 - kBorneOut) * (quarters.back() - quarters[0]);
-  };
-  return readings.size() >= kFewestPlanes &&
-         std::ranges::adjacent_find(quarters, breaks) == quarters.end();
-}
-
-// Nearly every period has the same touched steps as the one before it, and those show it. A sample
-// has too few planes for this, but its period is that of the exact series.
-bool recurs(const Replay& replay, const Finding& finding, const Readings& readings) {
-  const auto shows = [least_ns = kBorneOut * excess_of(readings)](const Reading& of) {
-    return of.excess_ns() >= least_ns;
-  };
-  const auto steps =
-      mapped(filtered(readings, shows), [&](auto& of) { return replay.steps()[of.plane]; });
-  const double shown = sum_over(finding.periods(), [&](size_t i) {
-    const uint64_t start = finding.steps.first + i * finding.period;
-    return std::ranges::lower_bound(steps, start + finding.steps_a_period()) -
-               std::ranges::lower_bound(steps, start) >=
-           kNearlyAlways * finding.steps_a_period();
-  });
-  return !replay.sample.whole() || shown >= kNearlyAll * finding.periods();
+  const double others = 1 - 1.0 * claim.ranks.size() / replay.rank_count();
+  const double lead = kBorneOut * others * excess_of(readings) / wall_ns;
+  return share_of_lulls(replay.trace, replay.series, claim.column, lead, others) > 1 - kNearlyWhole;
 }
 
 // A slow machine is slow whatever it does. Decoding may miss that in a small region, but even there
@@ -250,7 +132,7 @@ bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& 
       return true;
     const Readings own = read(replay, claim, {&column, 1}, planes);
     const double peers_ns = mean_of(own, &Reading::peers_ns);
-    const auto load = [&](const Reading& of) { return replay.load(of.plane, column); };
+    const auto load = [&](const Reading& of) { return replay.load(of.place, column); };
     return 2 * peers_ns >= kLargeLoss * work_ns
                ? excess_of(own) >= least * peers_ns
                : mean_of(own, [&](auto& of) {
@@ -362,10 +244,10 @@ std::vector<double> excess_by_rank(const Replay& replay, std::span<const size_t>
   std::vector<double> steps(ranks.size());
   for (const Reading& of : planes) {
     const double peers_ns =
-        quantile(replay.seen().totals(of.plane, columns, peers), kYardstickQuantile);
-    const std::vector<float> line = replay.seen().totals(of.plane, columns, ranks);
+        quantile(replay.seen().totals(of.place, columns, peers), kYardstickQuantile);
+    const std::vector<float> line = replay.seen().totals(of.place, columns, ranks);
     for (size_t i = 0; i < ranks.size(); ++i) {
-      if (!replay.trace.presence().has(ranks[i], replay.steps()[of.plane])) continue;
+      if (!replay.trace.presence().has(ranks[i], replay.steps()[of.place])) continue;
       sums_ns[i] += of.steps * (line[i] - peers_ns);
       steps[i] += of.steps;
     }
@@ -401,20 +283,19 @@ void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& ca
 }
 
 // If a set's spells in ticks have a rhythm, dates it by that, and leaves the readings inside them.
-bool keep_to_rhythm(const Replay& replay, Cause& cause, Readings& readings) {
+void keep_to_rhythm(const Replay& replay, Cause& cause, Readings& readings) {
   Finding& finding = cause.finding;
-  if (finding.shape == Shape::kDrift || cause.stalled_ns > 0) return false;
+  if (finding.shape == Shape::kDrift || cause.stalled_ns > 0) return;
   const std::optional<Rhythm> rhythm = find_rhythm(
       replay, columns_in(replay.trace, finding.column), thinned<uint32_t>(finding.ranks, kFewRanks),
       thinned<uint32_t>(others_than(*cause.peers, finding.ranks), kFewRanks));
-  if (!rhythm) return false;
+  if (!rhythm) return;
   Readings inside = filtered(readings, [&](const Reading& of) {
-    return std::ranges::binary_search(rhythm->planes, of.plane);
+    return std::ranges::binary_search(rhythm->planes, of.place);
   });
-  if (inside.empty()) return false;
+  if (inside.empty()) return;
   readings = std::move(inside);
   replay.date({Shape::kPeriodic, rhythm->planes, rhythm->period}, finding);
-  return true;
 }
 
 // Who is compared with whom.
@@ -442,7 +323,7 @@ Claim claim_of(const Replay& replay, Cause& cause, const Readings& planes,
                       filtered(claim.peers, [&](uint32_t of) { return !named[of]; })};
   finding.beside_unnamed = !fair.peers.empty() && fair.peers != claim.peers &&
                            excess_of(read(replay, claim, planes)) <
-                               (1 - kLargeLoss) * excess_of(read(replay, fair, planes));
+                               (1 - kLargeLoss / 2) * excess_of(read(replay, fair, planes));
   return finding.beside_unnamed ? fair : claim;
 }
 
@@ -483,29 +364,6 @@ void check_sampled_names(const Replay& replay, const Readings& planes, Claim& cl
   std::erase_if(finding.other_columns, is_unsure);
 }
 
-// Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
-void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
-  Finding& finding = cause.finding;
-  // A slowdown has no peers. Its search has measured the rise in each region.
-  if (finding.kind == Kind::kSlowdown) return;
-  std::optional<Claim> claim = finding.claim;
-  if (!claim && finding.kind == Kind::kStalls && !finding.ranks.empty())
-    claim = {{}, finding.ranks, others_than(*cause.peers, finding.ranks)};
-  const auto loss_ns = [&](size_t column) {
-    return claim ? excess_of(read(replay, *claim, {&column, 1}, planes))
-                 : replay.series.regions[column].imbalance_ns();
-  };
-  std::erase_if(finding.other_columns, [&](size_t column) {
-    return loss_ns(column) <= (finding.claim ? kLargeLoss * finding.excess_ns : 0);
-  });
-  if (!finding.top_column || finding.kind >= Kind::kLingering) return;
-  const size_t top = std::ranges::max(columns_in(replay.trace, finding.column), {}, loss_ns);
-  // The search counts a stage's own region as more of its layers.
-  if (loss_ns(*finding.top_column) < kNearlyAlways * loss_ns(top))
-    finding.top_column =
-        std::ranges::count(replay.trades, top, &Trade::column) > 0 && claim ? top : Where();
-}
-
 // Whether some of the ranks have next to none of the excess in these planes.
 bool has_late_ranks(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
   const Readings some = thinned(readings, kFewestPlanes);
@@ -543,17 +401,10 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
              : 0;
 }
 
-bool is_staggered(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
-  const Readings early = thinned(readings.first(readings.size() / 4), kFewestPlanes);
-  return excess_of(early) > kLargeLoss * mean_of(early, &Reading::peers_ns) &&
-         !replay.is_summed() && !(claim.column && is_wait(replay.trace, *claim.column)) &&
-         has_late_ranks(replay, claim, early);
-}
-
 // The search saw values from which other causes had been taken. Those of a step that was set aside
 // are gone, but it was long for all.
 bool are_all_slower(const Replay& replay, const Finding& finding, const Readings& readings) {
-  std::vector<uint32_t> then = mapped(readings, &Reading::plane);
+  std::vector<uint32_t> then = mapped(readings, &Reading::place);
   const auto usual = filtered(all_but(then, replay.planes()), [&](size_t of) {
     return finding.shape != Shape::kDrift ||
            (replay.steps()[of] >= finding.steps.first &&
@@ -604,11 +455,11 @@ bool wait_longer_than_most(const Replay& replay, const Claim& claim, const Readi
   const Readings few = thinned<Reading>(readings, kFewPlanes);
   const auto mean_ns = [&](uint32_t rank) {
     return mean_of(
-        few, [&](const Reading& of) { return replay.seen().line(of.plane, *claim.column)[rank]; });
+        few, [&](const Reading& of) { return replay.seen().line(of.place, *claim.column)[rank]; });
   };
   const auto work_ns = [&, columns = work_columns(replay.trace)](uint32_t rank) {
     return mean_of(few, [&](const Reading& of) {
-      return replay.seen().totals(of.plane, columns, {&rank, 1})[0];
+      return replay.seen().totals(of.place, columns, {&rank, 1})[0];
     });
   };
   const auto ranks = thinned<uint32_t>(claim.ranks, kFewRanks);
@@ -641,7 +492,7 @@ bool has_slow_transfers(const Replay& replay, const Finding& finding, const Read
   if (replay.is_summed() && (!replay.reproduces_waits() || finding.shape == Shape::kScattered) &&
       finding.ranks.size() > 1 && !may_share_a_link(replay.trace, finding.ranks))
     return false;
-  const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
+  const auto late_ns = [&](const Reading& of) { return replay.load(of.place, {}).imbalance_ns(); };
   return quantile(mapped(readings, late_ns), kYardstickQuantile) <
          kNearlyAlways * finding.excess_ns;
 }
@@ -659,14 +510,6 @@ bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& 
           are_all_slower(replay, finding, readings));
 }
 
-// Ticks that were averaged may differ in length.
-double step_ns_behind(const Replay& replay, size_t plane, size_t reach) {
-  const auto near =
-      indexes(plane - std::min(plane, reach), std::min(plane + reach + 1, replay.planes()));
-  return mean(mapped(
-      near, [&](size_t of) { return replay.moment(of).wall_ns / replay.moment(of).steps.count; }));
-}
-
 // Fills in the claim. Fails if that does not show them slower.
 bool compare(const Replay& replay, Claim claim, Readings readings, Finding& finding) {
   if (finding.shape == Shape::kDrift && !claim.ranks.empty() && !climbs(readings)) {
@@ -677,18 +520,16 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
     std::exclusive_scan(sums.begin(), sums.end(), sums.begin(), 0.0);
     readings.erase(readings.begin(),
                    readings.begin() + (std::ranges::min_element(sums) - sums.begin()));
-    const uint64_t first = replay.steps()[readings[0].plane];
+    const uint64_t first = replay.steps()[readings[0].place];
     finding.steps = {first, finding.steps.end() - first};
     std::tie(finding.shape, finding.touched_steps) =
         std::pair(Shape::kSpell, std::min(finding.touched_steps, finding.steps.count));
   }
-  const uint32_t first_plane = readings[0].plane;
-  finding.staggered = (finding.shape == Shape::kSpell || finding.shape == Shape::kDrift) &&
-                      readings.size() >= kFewestPlanes && is_staggered(replay, claim, readings);
-  finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
-                                                  : std::ranges::min(excess_by_quarter(readings)) >=
-                                                        kBorneOut * excess_of(readings);
-  finding.has_holes = finding.shape == Shape::kAlways && has_holes(replay, claim, readings);
+  const uint32_t first_plane = readings[0].place;
+  finding.steady = finding.shape == Shape::kDrift ? climbs(readings) : is_steady(readings);
+  finding.has_holes =
+      finding.shape == Shape::kAlways &&
+      (replay.series.in_ticks() ? has_lulls(replay, claim, readings) : has_holes(readings));
   if (finding.shape == Shape::kDrift) {
     // One that has stopped climbing by the middle was only a set-up.
     const std::vector<double> quarters = excess_by_quarter(readings);
@@ -700,9 +541,6 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
   if (claim.excess_ns() <= kLeastExcess * claim.peers_ns) return false;
   finding.excess_ns = claim.excess_ns();
   claim.steps = steps_of(replay, claim, readings);
-  claim.step_ns = mean_of(readings, [&](const Reading& of) {
-    return step_ns_behind(replay, of.plane, claim.ranks.empty() ? 0 : replay.blurred_reach());
-  });
   if (finding.kind == Kind::kOverloaded && !replay.series.in_ticks()) {
     const uint64_t steps = climbing_steps(replay, claim, first_plane, finding.shape);
     if (finding.shape == Shape::kSpell) finding.climbing_steps = steps;
@@ -758,25 +596,17 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
     return false;
   Readings readings = planes_of(replay, cause);
   if (kind == Kind::kOverloaded) drop_ordinary_ranks(replay, readings, cause);
-  const bool has_rhythm = kind == Kind::kOverloaded && keep_to_rhythm(replay, cause, readings);
-  std::optional<Claim> claim;
-  if (kind == Kind::kOverloaded || kind == Kind::kSlowGroup || kind == Kind::kLastingDifferences ||
-      kind == Kind::kSlowdown) {
-    claim = claim_of(replay, cause, readings, named);
-    if (readings.empty() ||
-        (kind != Kind::kSlowdown && (claim->ranks.empty() || claim->peers.empty())))
-      return false;
-    check_sampled_names(replay, readings, *claim, finding);
-    readings = kind == Kind::kSlowdown ? read_all(replay, finding, readings)
-                                       : read(replay, *claim, readings);
-    if (kind != Kind::kSlowdown) correct_by_sums(replay, *claim, finding.shape, readings);
-  }
-  if (finding.shape == Shape::kPeriodic && !has_rhythm &&
-      (finding.period == 0 || !recurs(replay, finding, readings)))
-    std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
-  if (claim && !compare(replay, *claim, readings, finding)) return false;
-  check_regions(replay, thinned<Reading>(readings, 2 * kFewPlanes), cause);
-  return true;
+  if (kind == Kind::kOverloaded) keep_to_rhythm(replay, cause, readings);
+  if (kind != Kind::kOverloaded && kind != Kind::kSlowGroup && kind != Kind::kLastingDifferences &&
+      kind != Kind::kSlowdown)
+    return true;
+  Claim claim = claim_of(replay, cause, readings, named);
+  if (readings.empty() || (kind != Kind::kSlowdown && (claim.ranks.empty() || claim.peers.empty())))
+    return false;
+  check_sampled_names(replay, readings, claim, finding);
+  readings =
+      kind == Kind::kSlowdown ? read_all(replay, finding, readings) : read(replay, claim, readings);
+  return compare(replay, std::move(claim), readings, finding);
 }
 
 }  // namespace laggard::analysis

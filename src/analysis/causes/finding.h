@@ -24,6 +24,8 @@ inline constexpr double kLargeLoss = 0.1;
 inline constexpr double kLeastSpellNs = 0.5e9;
 // Some ranks, or one region, have a loss to themselves if they have this share of it.
 inline constexpr double kNearlyWhole = 0.9;
+// A part of the run, or of the work, bears a claim out if it shows this share of the excess.
+inline constexpr double kBorneOut = 0.35;
 
 // More causes of one kind than this are slices of something else.
 inline constexpr size_t kMostCauses = 4;
@@ -121,6 +123,7 @@ struct Finding {
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
   uint64_t touched_steps = 0;
+  uint64_t measured_steps = 0;  // Zero unless its figures are of only so many of its steps.
   uint64_t period = 0;
   std::optional<size_t> regrid_column = {};  // What runs when the load moves.
 

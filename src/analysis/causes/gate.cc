@@ -21,9 +21,9 @@ bool has_its_habit(const Replay& replay, Cause& cause) {
   if (finding.kind == Kind::kLastingDifferences)
     return habit_of(replay, *cause.peers, finding.column, cause.removals[0].planes).lasts;
   if (finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) return true;
-  finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
   return finding.path_moves() &&
-         (!finding.beneath || cause.sure || finding.lost_ns >= kLargeLoss * replay.series.wall_ns);
+         (cause.sure || finding.lost_ns >= kLargeLoss * replay.series.wall_ns ||
+          habit_of(replay, *cause.peers, finding.column).moves);
 }
 
 // Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,

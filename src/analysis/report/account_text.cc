@@ -37,6 +37,14 @@ std::string shares_text(const Report& report) {
   return fmt::format("{}", fmt::join(shares, ", "));
 }
 
+// Without a clock, only the mean rank's time is exact.
+std::string wall_text(const Report& report) {
+  const std::string text = duration_text(report.series.wall_ns);
+  if (!report.least_wall_ns) return text;
+  const std::string least = duration_text(*report.least_wall_ns);
+  return fmt::format("at least {}{}", least, least == text ? "" : ", and probably " + text);
+}
+
 bool have_ranks_left(const Report& report) {
   return report.series.moments.back().running_ranks < report.rank_count &&
          2 * (report.account.finished_ns + report.account.dead_ns) >
@@ -186,7 +194,7 @@ std::vector<AccountPart> parts_of(const Report& report) {
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
           {"dead", "lost with processes that died", of.dead_ns, of.dead_ns, of.dead_ns},
           {"finished", "idle after finishing", of.finished_ns, decoded ? 0 : of.finished_ns,
-           of.finished_ns}};
+           of.finished_ns, decoded}};
 }
 
 std::string headline(const Report& report) {
@@ -201,7 +209,7 @@ std::string headline(const Report& report) {
       series.saved_steps == report.trace.steps() && !leaves_time_out(report) && !died_later;
   const bool supposed = series.source == WallSource::kSupposed && report.rank_count > 1;
   return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
-                     duration_text(series.wall_ns),
+                     wall_text(report),
                      supposed ? ", if each step ended with its slowest process" : "",
                      shares_text(report), balance_text(report));
 }

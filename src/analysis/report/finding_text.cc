@@ -204,9 +204,9 @@ struct Writer {
       case Kind::kFront:
       case Kind::kMovingLoad:
         return fmt::format(
-            "{}extra {}{} {}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            "{}extra {}{} {}{}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
             finding.is_uncounted ? "time" : "work",
-            finding.column || most.empty() ? place : most + ",",
+            finding.column || most.empty() ? place : most + ",", finding.beneath ? "probably " : "",
             finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
             finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
             finding.shape == Shape::kSpell ? ", " + when() : "", path(), stay());
@@ -216,14 +216,16 @@ struct Writer {
             place);
       case Kind::kLingering:
       case Kind::kNoise:
-        return fmt::format("{}the work is uneven among the processes{}.{}",
-                           report.findings.size() == 1 ? "" : "apart from the other findings, ",
-                           most.empty() && finding.column ? ", most of all" + place : most,
-                           finding.kind == Kind::kNoise
-                               ? " The slowest is another from one step to the next, as with noise "
-                                 "or work that varies at random."
-                           : by_clock ? " That is tick by tick, so they may only be out of step."
-                                      : "");
+        return fmt::format(
+            "{} uneven among the processes{}.{}",
+            report.findings.size() == 1 ? "the work is"
+                                        : "apart from the other findings, the work is probably",
+            most.empty() && finding.column ? ", most of all" + place : most,
+            finding.kind == Kind::kNoise
+                ? " The slowest is probably another from one step to the next, as with noise "
+                  "or work that varies at random."
+            : by_clock ? " That is tick by tick, so they may only be out of step."
+                       : "");
       case Kind::kLastingDifferences:
         return fmt::format(
             "ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
@@ -282,10 +284,13 @@ struct Writer {
   }
 
   std::string elsewhere() const {
-    std::string late = finding.staggered && finding.claim ? " Some of them began later." : "";
-    if (finding.other_columns.empty() || !finding.column) return late;
-    return fmt::format("{} Some of the loss is in {}.", late,
-                       names_text(trace, finding.other_columns));
+    std::string text = finding.staggered && finding.claim ? " Some of them began later." : "";
+    if (!finding.other_columns.empty() && finding.column)
+      text += fmt::format(" Some of the loss is in {}.", names_text(trace, finding.other_columns));
+    if (finding.measured_steps > 0)
+      text += fmt::format(" That was measured in {} from all over that time.",
+                          count_text(finding.measured_steps, by_clock ? "tick" : "step"));
+    return text;
   }
 
   // With its place in the source, if that is known.
@@ -362,10 +367,12 @@ struct Writer {
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
-    std::string text =
-        fmt::format("{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
-                    by_clock || finding.at_least ? "at least" : "about",
-                    duration_text(finding.excess_ns), place, when());
+    // A rank that is out of step, or that waits for another's stall, has such a rise too.
+    const bool may_wait = by_clock || (finding.column && is_wait(trace, *finding.column));
+    std::string text = fmt::format(
+        "{} {}lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
+        may_wait ? "probably " : "", by_clock || finding.at_least ? "at least" : "about",
+        duration_text(finding.excess_ns), place, when());
     if (finding.period != 0 && finding.shape != Shape::kPeriodic && !finding.beneath)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");

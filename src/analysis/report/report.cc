@@ -7,9 +7,9 @@
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
 #include "analysis/costs/reasons.h"
-#include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/report/audit.h"
+#include "analysis/report/last_pass.h"
+#include "analysis/report/run_length.h"
 #include "analysis/report/sums.h"
 #include "analysis/sample/overlap.h"
 #include "analysis/sample/workers.h"
@@ -21,11 +21,6 @@ namespace {
 
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
-
-// The ranks that end a run are those above this quantile.
-constexpr double kLastRanks = 0.98;
-// Decoding makes the longest rank seem longer by about this share.
-constexpr double kErrorOfLongest = 0.005;
 
 // If steps last less than this share of what they hold, their times were not taken on this clock.
 constexpr double kLeastShareOfClock = 0.25;
@@ -46,69 +41,6 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     report.shares_by_stretch[column] = std::move(own.shares);
     report.loads[column] = own.narrowed(report.loads[column]);
   }
-}
-
-// Whether a rank with less work waits for all that the busiest has more. Then no wait is missing,
-// and other ranks just ended earlier.
-bool has_team(const query::Trace& trace, const Sample& sample) {
-  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
-  const std::vector<double> work = sample.over_run(work_columns(trace), ranks);
-  const std::vector<double> waits =
-      sample.over_run(trace.columns_of_kind(RegionKind::kWait), ranks);
-  const size_t busiest = std::ranges::max_element(work) - work.begin();
-  return std::ranges::any_of(ranks, [&](uint32_t rank) {
-    return work[rank] < kNearlyWhole * work[busiest] &&
-           work[rank] + waits[rank] > (1 - kLeastSaving) * (work[busiest] + waits[busiest]);
-  });
-}
-
-// Without a clock, a run lasts as long as its longest rank. Decoding errs either way, so that seems
-// a little longer than it is, and the more so the fewer windows there are.
-void measure_longest_rank(const query::Trace& trace, const Sample& sample, Series& series) {
-  if (series.source == WallSource::kClock || !sample.whole()) return;
-  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
-  const auto columns = query::parallel_map(sample.columns(), [&](size_t of) {
-    return sample.over_run({&of, 1}, ranks);
-  });
-  if (series.source == WallSource::kSupposed && has_team(trace, sample)) series.trust_waits();
-  const auto ratios = mapped(ranks, [&](uint32_t rank) {
-    return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
-  });
-  const double exact_mean = sum_of(indexes(series.moments.size()),
-                                   [&](size_t i) {
-                                     const auto mean_ns = [&](size_t column) {
-                                       return series.load_of(i, column).mean_ns;
-                                     };
-                                     return sum_over(sample.columns(), mean_ns) *
-                                            series.moments[i].running_ranks / ranks.size();
-                                   }) /
-                            series.wall_ns;
-  const double error_ns = kLeastSaving * std::ranges::max(mapped(series.regions, &Load::max_ns)) *
-                          std::sqrt(4.0 * sample.columns() / sample.planes());
-  // Neighbours end together as a rule, so how they differ shows the error too. The mean is exact.
-  const double scatter = chance_deviations(ranks.size()) * jitter(ratios);
-  const double bound_ns = sum_over(sample.planes(), [&](size_t plane) {
-    return sample.weight(plane) *
-           sum_over(sample.columns(), [&](size_t of) { return sample.error_ns(plane, of); });
-  });
-  if (std::ranges::max(ratios) - std::max(mean(ratios), exact_mean) <
-      std::min({scatter, bound_ns / series.wall_ns, kLeastExcess}))
-    return;
-  const double chance = std::min(scatter, 0.75 * kLeastSaving);
-  // Decoding drops small values, as the exact mean shows, but hardly those of the longest rank,
-  // which the lists hold. A widened window may count those twice, so there the ranks just below it
-  // tell more.
-  const double ratio =
-      has_widened_windows(trace, series.steps)
-          ? quantile(ratios, kLastRanks) - mean(ratios) + exact_mean -
-                std::max({2 * kErrorOfLongest, error_ns / series.wall_ns, chance})
-          : std::ranges::max(ratios) - std::max(mean(ratios) - exact_mean, 0.0) - kErrorOfLongest;
-
-  if (ratio <= 1) return;
-  // A lead that is no larger than such errors may be all theirs, or none.
-  const bool is_faint = has_widened_windows(trace, series.steps) && ratio < 1 + kLeastExcess;
-  series.longest_over_mean = is_faint ? std::midpoint(1.0, ratio) : ratio;
-  series.add_up();
 }
 
 // The same run as if it had no clock.
@@ -188,6 +120,7 @@ void book_deaths(Report& report) {
 void explain_run(const Series& series, Sample& sample, Report& report) {
   const query::Trace& trace = report.trace;
   report.decoded_moments = sample.planes();
+  report.searched_whole = sample.whole();
   report.loads = series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
   report.working_shares.assign(series.regions.size(), 1);
@@ -243,7 +176,6 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     report.remedies.reset();
   if (running_on) add_running_on(*running_on, report);
   book_deaths(report);
-  settle_sums(report);
   add_reasons({trace, series, sample, groups}, report.findings);
 }
 
@@ -325,7 +257,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   Sample sample(trace, series, effort);
   if (group) narrow_to(trace, *group, sample, series);
   if (series.wall_ns == 0) series = by_sums(std::move(series));
-  if (series.work.max_ns > 0) measure_longest_rank(trace, sample, series);
+  if (series.work.max_ns > 0) least_wall_ns = measure_longest_rank(trace, group, sample, series);
   // Explaining leaves workers idle now and then, so the tables are made beside it.
   std::future<void> tables = std::async(std::launch::async, [&] {
     if (!searches_values) stragglers = search.finish();
@@ -333,6 +265,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     // Whatever the balance is in a hang, it is no change in the program's course.
     const size_t hang = find_hang(trace, series).value_or(0);
     change = hang > 0 ? find_change(series.slice({0, hang})) : find_change(series);
+    if (change && hang > 0) change->hang = series.moments[hang].steps.first;
     // Nobody waited for time that was added at the end.
     const std::optional<Series> timed =
         ends_with_added_time(series) ? std::optional(series.slice({0, series.moments.size() - 1}))
@@ -347,7 +280,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   }
   tables.get();
   add_time_after_steps(*this);
-  audit(sample, *this);
+  check_findings(effort, *this);
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });

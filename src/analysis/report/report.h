@@ -40,11 +40,14 @@ struct Report {
   std::optional<size_t> group;
   query::RankGrid grid;
   uint32_t rank_count = 0;
-  uint64_t cores = 0;      // One for each thread of those ranks.
-  Series series;           // Its wall time also holds a hang after the last step.
+  uint64_t cores = 0;  // One for each thread of those ranks.
+  Series series;       // Its wall time also holds a hang after the last step.
+  // Without a clock: what the exact sums show of the wall time, if the run may have been longer.
+  std::optional<double> least_wall_ns;
   double left_out_ns = 0;  // The longest that a rank went on after its last step, if it is no hang.
   double added_ns = 0;     // What the last step holds, if it took no time on the clock.
-  size_t decoded_moments = 0;
+  size_t decoded_moments = 0;  // In which causes were sought.
+  bool searched_whole = true;
   double clock_share = 1;  // Of the recorded time, where regions overlap and so hold more.
   std::vector<size_t> doubled_waits;  // Or else the waits whose time is in work regions too.
 

@@ -77,7 +77,7 @@ std::string patterns_text(const Report& report) {
   // What a finding leaves of its own cause, or what lasts through one short part, is not tested.
   if (!report.findings.empty() || report.parts.size() > 1) return "is in no finding";
   return fmt::format(
-      "probably has no pattern that {}",
+      "has no pattern that {}",
       report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"
       : has_widened_windows(report.trace, report.series.steps) ? "the widened windows show"
                                                                : "the trace shows");
@@ -93,12 +93,13 @@ Section rest(const Report& report) {
         : !sees_all_work(report)   ? "The recorded work shows no cause, but that is no all-clear."
         : report.gap_steps() > kLeastSaving * report.series.steps.count
             ? "No process or host stands out in the saved steps, but the others are not known."
+        : !report.searched_whole ? "No process or host stands out in the steps that were searched."
         : report.series.is_unlisted() ? "No process or host stands out over whole windows."
                                       : "No process or host stands out.");
   }
   if (share >= kLeastMentioned) {
     sentences.push_back(fmt::format("{} {} ({}) of waiting for slower processes {}.",
-                                    report.findings.empty() ? "The" : "A further",
+                                    report.findings.empty() ? "Probably the" : "Probably a further",
                                     duration_text(report.leftover.ns), percent_text(share),
                                     patterns_text(report)));
   }
@@ -167,7 +168,7 @@ Section timeline(const Report& report) {
                                         percent_text(report.series.work.over_mean())));
     return section;
   }
-  const auto& [step, until, before, after, spikes] = *report.change;
+  const auto& [step, until, before, after, spikes, hang] = *report.change;
   const int64_t label = report.trace.time_of(step).label;
   const bool own_label =
       label != static_cast<int64_t>(step) && !report.series.moments.back().by_clock;
@@ -181,6 +182,7 @@ Section timeline(const Report& report) {
                           after.over_mean() > before.over_mean() ? "worse" : "better",
                           span_text(report.trace, {step, 1}), labelled,
                           percent_text(before.over_mean()), percent_text(after.over_mean())));
+  if (hang) section.lines.back() += " That is before the hang.";
   if (!spikes.empty())
     section.lines.back() +=
         fmt::format(" That leaves out {} with far more.", count_text(count_of(spikes), "step"));

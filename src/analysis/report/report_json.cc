@@ -148,6 +148,7 @@ Json change_json(const std::optional<Change>& change) {
           {"until_step", change->until ? Json(*change->until) : Json()},
           {"percent_imbalance_before", 100 * change->before.over_mean()},
           {"percent_imbalance_after", 100 * change->after.over_mean()},
+          {"hang_step", change->hang ? Json(*change->hang) : Json()},
           {"left_out_steps", list_text(change->spikes)}};
 }
 

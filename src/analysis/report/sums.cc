@@ -43,6 +43,20 @@ void settle_finding(Allowance& run, Allowance& imbalance, double removed_ns, Fin
   imbalance.spend(keeps_the_work ? saving : dealt.value_or(Saving{}));
 }
 
+// What a finding's saving says of those above and below it.
+void settle_order(std::span<Finding> findings, size_t place) {
+  Finding& finding = findings[place];
+  finding.masked &= std::ranges::any_of(findings.subspan(place + 1),
+                                        [](const Finding& of) { return of.saving().most_ns > 0; });
+  // Work that runs in turn takes as long whoever does it.
+  const auto runs_it_in_turn = [&](const Finding& of) {
+    return of.kind == Finding::Kind::kTurns && of.column && of.column == finding.column;
+  };
+  if (finding.alone && finding.is_dealt_out() &&
+      std::ranges::any_of(findings.first(place), runs_it_in_turn))
+    finding.alone = Saving{};
+}
+
 void settle_remedies(double most_ns, double wall_ns, Remedies& remedies) {
   remedies.uneven_ns = std::min(remedies.uneven_ns, most_ns);
   remedies.weights = remedies.weights.at_most(most_ns);
@@ -136,7 +150,11 @@ void settle_sums(Report& report) {
   std::erase_if(report.findings, [](const Finding& of) {
     return of.saving().most_ns == 0 && of.keeps_the_work() && !of.masked;
   });
-  report.leftover = report.leftover.at_most(std::min(run.left_ns(), imbalance.left_ns()));
+  for (const size_t place : indexes(report.findings.size())) settle_order(report.findings, place);
+  const double waited_ns =
+      report.series.wall_ns - report.account.work_ns - report.account.finished_ns;
+  report.leftover =
+      report.leftover.at_most(std::min({run.left_ns(), imbalance.left_ns(), waited_ns}));
   if (report.remedies) settle_remedies(most_ns, report.series.wall_ns, *report.remedies);
 }
 

@@ -39,6 +39,7 @@ struct Change {
   Load before;
   Load after;
   std::vector<StepRange> spikes = {};  // Left out of both, because they would hide the change.
+  std::optional<uint64_t> hang = {};   // The step from which the run hung. Neither has those.
 };
 
 // Empty if the imbalance stays about the same.

@@ -1,0 +1,64 @@
+// Reads a trace's values again, in the very steps that a sentence names. A search chooses ranks
+// that are high in its sample, so there they seem higher than they are. Each block is decoded once
+// for all questions, and only what they ask for is kept. Uses all workers.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "analysis/sample/choice.h"
+#include "analysis/sample/readings.h"
+
+namespace laggard::analysis {
+
+// How some ranks compare with their peers. Ranks that have ended count on neither side.
+struct Question {
+  std::vector<size_t> columns = {};  // Their times are added up.
+  std::vector<uint32_t> ranks = {};  // Rising, as the peers are. There may be none.
+  std::vector<uint32_t> peers = {};
+  std::vector<uint32_t> moments = {};     // Rising.
+  std::vector<size_t> lead_columns = {};  // Those in which to compare them one by one as well.
+  bool asks_for_rises = false;
+};
+
+// What one moment shows besides its reading. Times are those of one step.
+struct Detail {
+  double top_ns = 0;                  // How far the slowest of both sides was over their mean.
+  std::vector<double> leads_ns = {};  // The excess in each of the lead columns.
+  // A rank's rise is its time over the middle rank's, less what it has over that one in the calmer
+  // steps of the block. These are of the question's ranks, or with none of the peers.
+  double rise_ns = 0;                     // The highest.
+  std::vector<float> some_rises_ns = {};  // Of the same few ranks in every moment.
+};
+
+struct Evidence {
+  Readings readings;  // One for each moment that was read.
+  std::vector<Detail> details;
+  // Each of the trace's ranks' time in the quarters of those moments.
+  std::array<std::vector<float>, 4> quarters_ns;
+  // Unless the question's moments lie in more blocks than can be afforded. Blocks from all over
+  // were read then.
+  bool is_whole = true;
+
+  std::vector<float> totals_ns(size_t first_quarter = 0, size_t quarters = 4) const;
+};
+
+// Blocks that cannot be read are added to the series' `unreadable`, and left out.
+std::vector<Evidence> reread(const query::Trace& trace, Series& series,
+                             std::span<const Question> questions, const Effort& effort);
+
+// By rank.
+struct RankTotals {
+  std::vector<double> work_ns;
+  std::vector<double> other_ns;
+};
+
+// Over the whole series. It reads every block, but of whole ones only the levels.
+RankTotals totals_by_rank(const query::Trace& trace, const Series& series);
+
+// The moments that have some of these steps.
+std::vector<uint32_t> moments_in(const Series& series, std::span<const StepRange> steps);
+
+}  // namespace laggard::analysis

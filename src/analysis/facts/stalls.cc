@@ -1,0 +1,119 @@
+// The facts of stalls that fall on one rank or another, and of periods.
+#include <algorithm>
+#include <map>
+
+#include "analysis/causes/causes.h"
+#include "analysis/facts/facts.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A rise is one of a finding's stalls if it has this share of their size.
+constexpr double kLeastRise = 1.0 / 3;
+// A rank's stalls keep to a period if most of their distances differ from it by less than this.
+constexpr double kOffPeriod = 0.3;
+constexpr double kMostOnPeriod = 0.6;
+
+// Whether most distances between the large rises of one rank are about the finding's period.
+bool recur_on_each_rank(const Run& run, const Evidence& evidence, double period) {
+  const std::vector<double> tops_ns = mapped(evidence.details, &Detail::rise_ns);
+  const double least_ns =
+      kOffPeriod * std::midpoint<double>(quantile(tops_ns, 0.99), std::ranges::max(tops_ns));
+  const auto step_of = [&](size_t i) {
+    return run.series.moments[evidence.readings[i].place].steps.first;
+  };
+  std::vector<double> distances;
+  for (const size_t rank : indexes(evidence.details[0].some_rises_ns.size())) {
+    const auto is_high = [&](size_t i) {
+      return evidence.details[i].some_rises_ns[rank] > least_ns;
+    };
+    const auto starts = filtered(indexes(1, tops_ns.size()),
+                                 [&](size_t i) { return is_high(i) && !is_high(i - 1); });
+    for (const size_t i : indexes(1, starts.size()))
+      distances.push_back(step_of(starts[i]) - step_of(starts[i - 1]));
+  }
+  const auto keeps_to_it = [&](double of) { return std::abs(of / period - 1) < kOffPeriod; };
+  return filtered(distances, keeps_to_it).size() > kMostOnPeriod * distances.size();
+}
+
+}  // namespace
+
+bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Reading> readings) {
+  if (finding.period == 0) return false;
+  // The search of all ticks has allowed for a period that is no whole number of them.
+  if (run.series.in_ticks() && run.was_searched_whole) return true;
+  std::map<uint64_t, Readings> beats;  // By period.
+  std::vector<double> others_ns;
+  for (const Reading& of : readings) {
+    const StepRange steps = run.series.moments[of.place].steps;
+    if (!steps.overlaps(finding.steps)) continue;
+    const uint64_t since = steps.first - std::min(steps.first, finding.steps.first);
+    if (since % finding.period < finding.steps_a_period()) {
+      beats[since / finding.period].push_back(of);
+    } else {
+      others_ns.push_back(of.excess_ns());
+    }
+  }
+  const std::vector<double> rises_ns = mapped(
+      beats,
+      [usual_ns = median(others_ns)](const auto& of) { return excess_of(of.second) - usual_ns; });
+  const double rise_ns = mean(rises_ns);
+  return rise_ns > 0 && quantile(rises_ns, 1 - kNearlyAll) > kBorneOut * rise_ns &&
+         (others_ns.empty() ||
+          quantile(others_ns, kNearlyAll) - median(others_ns) < kNearlyAlways * rise_ns);
+}
+
+Question question_of_stalls(const Run& run, const Finding& finding,
+                            std::span<const uint32_t> peers) {
+  std::vector<size_t> columns = columns_in(run.trace, finding.column);
+  append(columns, finding.other_columns);
+  std::ranges::sort(columns);
+  columns.erase(std::ranges::unique(columns).begin(), columns.end());
+  return {columns,
+          finding.ranks,
+          filtered(peers, [&](uint32_t of) { return !finding.names(of); }),
+          moments_in(run.series, {&finding.steps, 1}),
+          finding.ranks.empty() ? std::vector<size_t>() : rival_columns(run.trace, finding),
+          true};
+}
+
+bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
+  Readings rises = evidence.readings;
+  for (const size_t i : indexes(rises.size()))
+    std::tie(rises[i].ns, rises[i].peers_ns) = std::pair(evidence.details[i].rise_ns, 0);
+  // A tick holds only a piece of a longer stall.
+  const Readings stalled = filtered(rises, [&](const Reading& of) {
+    const Moment& moment = run.series.moments[of.place];
+    return of.ns > kLeastRise * (moment.by_clock
+                                     ? std::min(finding.excess_ns, moment.wall_ns / of.steps)
+                                     : finding.excess_ns);
+  });
+  if (stalled.empty()) return false;
+  if (!finding.ranks.empty()) {
+    check_regions(run.trace, leads_in(evidence, evidence.readings), finding);
+    finding.steady = is_steady(evidence.readings);
+  }
+  if (finding.shape == Shape::kPeriodic &&
+      !keeps_its_period(run, finding, finding.ranks.empty() ? rises : evidence.readings))
+    std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
+  finding.beneath = finding.period != 0 && finding.shape != Shape::kPeriodic &&
+                    !recur_on_each_rank(run, evidence, finding.period);
+
+  // Other causes make rises too, so a search of all steps knows better which are these stalls.
+  const double steps = sum_of(stalled, &Reading::steps);
+  if (finding.shape == Shape::kPeriodic ||
+      (run.was_searched_whole && steps >= kNearlyAll * finding.touched_steps))
+    return true;
+  finding.shape = Shape::kScattered;
+  if (!run.series.in_ticks()) finding.excess_ns = typical(mapped(stalled, &Reading::ns));
+  if (evidence.is_whole) {
+    finding.touched_steps = 0;
+    for (const StepRange some : run.steps_of(stalled)) finding.touch(some);
+  } else {
+    finding.touched_steps = std::llround(steps);
+    finding.measured_steps = std::llround(sum_of(rises, &Reading::steps));
+  }
+  return true;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,12 @@
+// The last pass over a report's findings, after which nothing changes them. The searches only
+// propose, and they may have seen few steps. Here each fact is measured on the steps that it names,
+// and the estimates are made to agree with the exact sums and with each other. Uses all workers.
+#pragma once
+
+#include "analysis/report/report.h"
+
+namespace laggard::analysis {
+
+void check_findings(const Effort& effort, Report& report);
+
+}  // namespace laggard::analysis
