@@ -5,143 +5,19 @@
 #include <map>
 #include <utility>
 
+#include "analysis/diff/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "query/rank_sums.h"
 
 namespace laggard::analysis {
 namespace {
 
-// Smaller differences than this share are never a change. Wall time also holds start-up and
-// whatever else the machine did, which no run shows the variation of.
-constexpr double kLeastChange = 0.005;
-constexpr double kLeastWallChange = 0.02;
-// Larger ones always are, however unlike the runs' parts are.
+// A region's change of under this share is not worth a doubt.
 constexpr double kSureChange = 0.2;
-// The allowance stays below that, since ticks round both totals up.
-constexpr double kMostNoise = 0.18;
-constexpr double kStandardErrors = 3;
-// Neighbouring steps are alike, so noise is also judged from this many long parts of each run.
-constexpr size_t kParts = 16;
-// Parts alternate if neighbours differ so many times as much as those that are two apart.
-constexpr double kLeastRhythm = 3;
-// A spike stands above the steps within so many of it.
-constexpr size_t kSpikeReach = 3;
 // Labels whose strides are nearer than this ratio are a time, and no count of summed steps.
 constexpr double kLeastSumRatio = 1.2;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
 constexpr double kLikeWork = 1.1;
-
-double time_of(const RunProfile::Row& row, WallSource source) {
-  return wall_ns(source, row.clock_ns, row.all_regions.among_running.mean_ns,
-                 row.work.among_running.max_ns);
-}
-
-// Ticks lengthen as a run goes on. This is the work in each of `parts` equal spans of its time.
-std::vector<double> work_of_spans(const RunProfile& run, WallSource source, size_t parts) {
-  const auto length_ns = [&](const RunProfile::Row& of) { return time_of(of, source) + 1; };
-  const double span_ns = sum_of(run.rows, length_ns) / parts;
-  std::vector<double> work_ns(parts, 1);
-  double from = 0;
-  for (const RunProfile::Row& row : run.rows) {
-    const double to = from + length_ns(row) / span_ns;
-    for (auto part = static_cast<size_t>(from); part < parts && part < to; ++part) {
-      const double inside = std::min(to, part + 1.0) - std::max(from, 1.0 * part);
-      work_ns[part] += row.work.mean_ns * inside * span_ns / length_ns(row);
-    }
-    from = to;
-  }
-  return work_ns;
-}
-
-// The middle steps' mean in each of `parts` equal numbers of rows, which a program's own rare long
-// steps do not move.
-std::vector<double> times_of_parts(const RunProfile& run, WallSource source, size_t parts) {
-  if (!run.counts_steps) return work_of_spans(run, source, parts);
-  std::vector<std::vector<double>> steps_ns(parts);
-  for (size_t i = 0; i < run.rows.size(); ++i) {
-    const RunProfile::Row& row = run.rows[i];
-    steps_ns[i * parts / run.rows.size()].push_back(time_of(row, source) /
-                                                    static_cast<double>(row.steps.count));
-  }
-  return mapped(steps_ns, [](const std::vector<double>& part) { return middle(part) + 1; });
-}
-
-// The standard error of B's total over A's, if each part varies alone and in proportion to its
-// length. Ratios remove the phases that both runs have, and their differences remove a trend.
-double standard_error(const std::vector<double>& a_ns, const std::vector<double>& b_ns) {
-  // The median difference of two normal draws is about their standard deviation.
-  const auto deviation = [&](size_t apart) {
-    return median(mapped(indexes(std::min(apart, a_ns.size()), a_ns.size()), [&](size_t i) {
-      return std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - apart] / b_ns[i - apart]));
-    }));
-  };
-  // A change in every second part is a rhythm, and no chance.
-  const bool alternates = a_ns.size() >= kParts && kLeastRhythm * deviation(2) < deviation(1);
-  return deviation(alternates ? 2 : 1) * std::sqrt(dot(a_ns, a_ns)) / sum(a_ns);
-}
-
-// Of rare long steps, which no median sees, as shares of A's total.
-struct Spikes {
-  double standard_error = 0;
-  double change = 0;  // By how much their sums differ.
-};
-
-// They are chance only as far as both runs have them, and in different steps.
-Spikes spikes_of(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
-  const auto& [a, b] = runs;
-  if (!a.counts_steps || !b.counts_steps) return {};
-  std::array<std::vector<double>, 2> spikes;
-  double total_ns = 1;
-  for (size_t side = 0; side < runs.size(); ++side) {
-    const std::vector<double> ns = mapped(runs[side].rows, [&](const RunProfile::Row& row) {
-      return time_of(row, runs[side].source(by_wall_clock)) / row.steps.count;
-    });
-    if (side == 0)
-      total_ns += dot(ns, mapped(a.rows, [](const auto& of) { return of.steps.count; }));
-    spikes[side] = despiked(ns, kSpikeReach);
-    for (size_t i = 0; i < ns.size(); ++i) spikes[side][i] = std::max(ns[i] - spikes[side][i], 0.0);
-  }
-  std::array<double, 2> squares = {};
-  for (size_t side = 0; side < runs.size(); ++side) {
-    const std::vector<RunProfile::Row>& others = runs[1 - side].rows;
-    for (size_t i = 0; i < spikes[side].size(); ++i) {
-      const auto same = std::ranges::lower_bound(others, runs[side].rows[i].steps.first, {},
-                                                 [](const auto& of) { return of.steps.first; });
-      // A widened window holds enough steps for the medians to see.
-      if (runs[side].rows[i].steps.count > 1 ||
-          (same != others.end() && same->steps != runs[side].rows[i].steps))
-        continue;
-      const double theirs_ns = same == others.end() ? 0 : spikes[1 - side][same - others.begin()];
-      if (spikes[side][i] > 2 * theirs_ns)
-        squares[side] += std::pow(spikes[side][i] - theirs_ns, 2);
-    }
-  }
-  return {std::sqrt(2 * std::ranges::min(squares)) / total_ns,
-          std::abs(sum(spikes[1]) - sum(spikes[0])) / total_ns};
-}
-
-// The share by which two such runs may differ by chance. Single steps count where a few long ones
-// are much of the run.
-double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
-  const auto& [a, b] = runs;
-  const size_t rows = std::min(a.rows.size(), b.rows.size());
-  double error = 0;
-  const bool in_step = a.counts_steps && b.counts_steps && a.rows.size() == b.rows.size();
-  for (const size_t parts : {kParts, in_step ? rows : kParts}) {
-    const auto times = [&](const RunProfile& of) {
-      return times_of_parts(of, of.source(by_wall_clock), std::min(parts, rows));
-    };
-    error = std::max(error, standard_error(times(a), times(b)));
-  }
-  const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
-  const auto allowance = [&](double of) {
-    return std::clamp(kStandardErrors * of, least, kMostNoise);
-  };
-  // Spikes excuse no change in the other steps.
-  const Spikes spikes = spikes_of(runs, by_wall_clock);
-  return std::min(allowance(std::hypot(error, spikes.standard_error)),
-                  allowance(error) + spikes.change);
-}
 
 // The one measure of a run without clock or waits that is the same at every width of window.
 double busiest_rank_ns(const ComparedRun& run, StepRange steps) {
@@ -225,7 +101,7 @@ std::optional<double> shared_step_ns(const RunProfile& run, const RunProfile& ot
   double ns = 0, steps = 0;
   for (const RunProfile::Row& row : run.rows) {
     if (row.steps.first >= other.covered.end()) break;
-    ns += time_of(row, source);
+    ns += row.time_ns(source);
     steps += static_cast<double>(row.steps.count);
   }
   return steps > 0 ? std::optional(ns / steps) : std::nullopt;
@@ -352,7 +228,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   for (size_t side = 0; side < runs.size(); ++side) {
     const RunProfile& run = runs[side];
     double ns = 0;
-    for (const RunProfile::Row& row : run.rows) ns += time_of(row, run.source(by_wall_clock));
+    for (const RunProfile::Row& row : run.rows) ns += row.time_ns(run.source(by_wall_clock));
     if (by_busiest) {
       const double seen_ns = std::exchange(ns, busiest_rank_ns(side == 0 ? a : b, run.selected));
       is_blind |= run.has_waits && seen_ns > kLikeWork * ns;

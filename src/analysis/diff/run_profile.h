@@ -40,6 +40,11 @@ struct RunProfile {
     Sums all_regions{};  // Work and waits together. Only the means say anything.
     Sums work{};
     double doubt_ns = 0;  // Of `all_regions` among those that ran, if some left inside the window.
+
+    double time_ns(WallSource source) const {
+      return wall_ns(source, clock_ns, all_regions.among_running.mean_ns,
+                     work.among_running.max_ns);
+    }
   };
 
   // Throws Error if no selected step is saved.
