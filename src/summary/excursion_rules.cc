@@ -20,8 +20,6 @@ constexpr double kLastingDeviations = 3;
 constexpr int kUnchanged = 180;
 // A time that lies this far below that of the steps around it (32 times) is all noise.
 constexpr int kNegligible = 5 * kLevelsPerDoubling;
-// Loads wander, so more than one step must be this high (35%).
-constexpr int kLeastLastingHeight = 222;
 // A long stretch needs a point outside it for every so many inside.
 constexpr int kPointsPerBaselinePoint = 16;
 // Below this ratio, a rise of all regions with only one calm edge is more likely load.
@@ -101,7 +99,7 @@ Level ExcursionFinder::level_beside(std::span<const Level> levels, size_t rank,
 
 bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretch) const {
   const uint32_t first_plane = series.points[stretch.first].plane;
-  if (stretch.height() < (stretch.length() > 1 ? kLeastLastingHeight : kLeastJump) ||
+  if (stretch.height() < kLeastJump ||
       series.points[stretch.last].plane - first_plane >= kLongestStallSteps ||
       (series.size() - stretch.length()) * kPointsPerBaselinePoint < stretch.length())
     return false;
@@ -110,7 +108,7 @@ bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretc
   const bool severe =
       ratio_of(stretch.height()) >= (large ? kLargeSevereRatio : sheet_.severe_ratio);
   if (!is_severe(stretch) && stretch.length() <= kBriefPoints &&
-      stretch.height() < routine_jump_ + kLeastJump)
+      stretch.height() < tick_jump_ + kLeastJump)
     return false;
   if (severe && stretch.length() <= kBriefPoints && series.towers(stretch)) return true;
   // A jump is the difference of two noisy levels.

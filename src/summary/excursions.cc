@@ -38,6 +38,27 @@ constexpr double kJointShare = 0.75;
 // A rank's average work is estimated from this many planes.
 constexpr size_t kWorkSamples = 19;
 
+// Times within this share of each other are the same number of a timer's ticks.
+constexpr double kSameTime = 0.002;
+// A tick under this share of the usual time makes no stall.
+constexpr double kLeastCoarseTick = 0.08;
+
+// Whether the times lie on steps so far apart that one of them could pass for a stall.
+bool is_coarse(std::vector<int64_t> times_ns) {
+  std::erase(times_ns, 0);
+  if (times_ns.empty()) return false;
+  std::ranges::sort(times_ns);
+  const double least_tick_ns =
+      kLeastCoarseTick * static_cast<double>(times_ns[times_ns.size() / 2]);
+  double last_ns = 0;
+  for (const double ns : times_ns) {
+    if (ns - last_ns <= kSameTime * ns) continue;
+    if (ns - last_ns < least_tick_ns) return false;
+    last_ns = ns;
+  }
+  return true;
+}
+
 // What a jump must reach to be examined.
 struct Hurdles {
   Level size = 0;
@@ -73,7 +94,7 @@ bool stalled_together(const Excursion& a, const Excursion& b) {
 
 }  // namespace
 
-ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
+ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)), has_load_(sheet_.planes) {
   // Each plane's median of three ranks, so that a stall does not count.
   const size_t planes = std::min(sheet_.planes, kWorkSamples);
   std::vector<double> region_ns(sheet_.regions);
@@ -112,7 +133,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   if (sheet_.planes < 2 || std::ranges::max(levels) < least_severe_) return;
   const int least_points = static_cast<int>(std::min<size_t>(sheet_.planes, kLeastPoints));
   jumps_.measure(levels, sheet_.ranks, sheet_.peers);
-  routine_jump_ = jumps_.routine_jump();
+  tick_jump_ = is_coarse(sheet_.listed_ns(region)) ? jumps_.routine_jump() : 0;
   const std::vector<Jumps::Step>& steps = jumps_.steps();
   const auto extremes = std::ranges::minmax(steps, {}, &Jumps::Step::common);
   const bool steps_alike = extremes.max.common - extremes.min.common <= kUnlikeSteps;
@@ -148,7 +169,12 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
     std::optional<Stretch> stretch = series.stretch_from(edge, onwards ? 1 : -1);
     if (!stretch) continue;
     raise_baseline(levels, series, *stretch);
-    if (!stands_out(series, *stretch) || is_new_load(region, series, *stretch)) continue;
+    if (!stands_out(series, *stretch)) continue;
+    if (is_new_load(region, series, *stretch)) {
+      const uint32_t first = series.points[stretch->first].plane;
+      note_load({first, series.points[stretch->last].plane + 1 - first});
+      continue;
+    }
     explained_plane = series.points[stretch->last].plane;
     add(region, levels, series, *stretch);
   }
@@ -156,9 +182,20 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   drop_those_of_slow_steps(levels, first_found);
   // Load goes before finish() joins what overlaps, or it would take the stalls on top of it along.
   MovingLoad load(levels, sheet_.ranks);
-  found_.erase(std::remove_if(found_.begin() + static_cast<ptrdiff_t>(first_found), found_.end(),
-                              [&](const Excursion& of) { return load.explains(of.rise()); }),
-               found_.end());
+  const auto is_load = [&](const Excursion& of) {
+    if (!load.explains(of.rise())) return false;
+    if (matters(of)) note_load(of.planes);
+    return true;
+  };
+  found_.erase(
+      std::remove_if(found_.begin() + static_cast<ptrdiff_t>(first_found), found_.end(), is_load),
+      found_.end());
+}
+
+// One that is not seen both to rise and to fall back would be no stall anyway.
+void ExcursionFinder::note_load(Range<uint32_t> planes) {
+  if (planes.first > 0 && planes.end() < sheet_.planes)
+    std::fill_n(has_load_.begin() + planes.first, planes.count, true);
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.
@@ -269,6 +306,9 @@ void ExcursionFinder::add(uint32_t region, std::span<const Level> levels, const 
 
 void ExcursionFinder::take_from(const ExcursionFinder& other) {
   found_.insert(found_.end(), other.found_.begin(), other.found_.end());
+  examined_all_ &= other.examined_all_;
+  std::transform(has_load_.begin(), has_load_.end(), other.has_load_.begin(), has_load_.begin(),
+                 std::logical_or{});
 }
 
 bool ExcursionFinder::matters(const Excursion& excursion) const {

@@ -41,6 +41,8 @@ struct Sheet {
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
   bool nested = false;  // Also give a brief excursion that stands on top of a longer one.
   int edge_planes = 1;  // A long severe excursion may take so many to begin, or to end.
+  // The exact times in a region's lists. They show whether its timer is coarse.
+  std::function<std::vector<int64_t>(size_t region)> listed_ns = {};
 };
 
 struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
@@ -67,6 +69,8 @@ class ExcursionFinder {
   // `levels` holds a work region's lines, one plane after another.
   void examine(uint32_t region, std::span<const Level> levels);
   bool examined_all() const { return examined_all_; }
+  // For each plane, whether a rise that would else have been an excursion was taken for load.
+  const std::vector<bool>& has_load() const { return has_load_; }
   // Adds what another finder of the same sheet has found in other regions.
   void take_from(const ExcursionFinder& other);
   // Regions that stalled together are joined, and what is too small to matter is left out. The rest
@@ -113,6 +117,7 @@ class ExcursionFinder {
   std::optional<int> spike_height(std::span<const Level> levels, size_t rank, size_t plane) const;
   bool is_slow_on_all(std::span<const Level> levels, uint32_t plane) const;
   void drop_those_of_slow_steps(std::span<const Level> levels, size_t first_found);
+  void note_load(Range<uint32_t> planes);
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
   using Side = boost::container::small_vector<Level, kSidePlanes>;
@@ -132,8 +137,9 @@ class ExcursionFinder {
   std::vector<Level> claims_;  // The largest of the jumps that were examined.
   Level least_claim_ = 0;
   Jumps jumps_;
-  int routine_jump_ = 0;
+  int tick_jump_ = 0;  // What a tick of the region's timer adds. Zero unless that is coarse.
   bool examined_all_ = true;
+  std::vector<bool> has_load_;
   std::vector<Excursion> found_;
 };
 

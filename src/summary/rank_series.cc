@@ -22,8 +22,6 @@ constexpr int kShortPoints = 8;
 constexpr double kWholeShare = 0.85;
 // What is usual for a rank is judged within this many points of a stretch.
 constexpr int kNearbyPoints = 64;
-// A mild stretch is ordinary if others as high start more often than once in this many points.
-constexpr int kPointsPerMildStretch = 12;
 // Up to this length, a severe stretch with calm neighbours is a spike wherever it lies.
 constexpr int kSpikePoints = 4;
 // Steps that are this far below most of a rank's, as during set-up, do not show its usual time.
@@ -210,15 +208,13 @@ bool RankSeries::is_unusual(const Stretch& stretch, bool severe) const {
     return true;
   int others = 0;
   int high_ones = 0;
-  int rises = 0;
   for (int i = std::max(stretch.first - kNearbyPoints, 0);
        i < std::min(stretch.last + kNearbyPoints, size()); ++i) {
     if (i >= stretch.first && i <= stretch.last) continue;
     ++others;
     high_ones += high(i) ? 1 : 0;
-    rises += i > 0 && high(i) && !high(i - 1) ? 1 : 0;
   }
-  return 2 * high_ones < others && (severe || rises * kPointsPerMildStretch <= others);
+  return 2 * high_ones < others;
 }
 
 }  // namespace laggard

@@ -63,8 +63,7 @@ struct RankSeries {
   Ends ends_of(const Stretch& stretch, int cut_points) const;
   // Whether its lowest point lies far above all others near it, whatever their noise.
   bool towers(const Stretch& stretch) const;
-  // Whether the rank is seldom that high. The return from a dip is no excursion, and neither is
-  // the upper of two levels between which it keeps changing.
+  // Whether the rank is mostly lower than that. The return from a dip is no excursion.
   bool is_unusual(const Stretch& stretch, bool severe) const;
 };
 

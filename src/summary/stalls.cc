@@ -63,6 +63,27 @@ void sort_by_claim(std::vector<Streak>& streaks) {
   std::ranges::stable_sort(streaks, std::greater{}, &Streak::severity);
 }
 
+// Removes and returns the streak with the most excess, whatever room it needs. One that reaches an
+// end of the block may prove to be a change that stays, so the worst of the others goes with it.
+std::vector<Stall> take_worst(const BlockShape& shape, std::vector<Streak>& streaks) {
+  const auto is_inside = [&](const Streak& of) {
+    return of.stalls.front().step > shape.windows.front().first &&
+           of.stalls.back().step + 1 < shape.windows.back().end();
+  };
+  std::vector<Stall> taken;
+  for (const bool must_be_inside : {false, true}) {
+    const auto worst = std::ranges::max_element(streaks, {}, [&](const Streak& of) {
+      return must_be_inside && !is_inside(of) ? -1 : sum_of(of.stalls, &Stall::excess_ns);
+    });
+    if (worst == streaks.end() || (must_be_inside && !is_inside(*worst))) break;
+    const bool is_whole = is_inside(*worst);
+    append(taken, worst->stalls);
+    streaks.erase(worst);
+    if (is_whole) break;
+  }
+  return taken;
+}
+
 size_t plane_of(const Stall& stall, const BlockShape& shape) {
   return std::ranges::lower_bound(shape.windows, stall.step, {}, &StepRange::first) -
          shape.windows.begin();
@@ -91,13 +112,21 @@ bool has_peers(const Tiling& tiling, RankRange tile) {
   return tile.count >= std::min({tiling.ranks, tiling.tile_ranks, kLeastPeers});
 }
 
-Sheet sheet_of(const BlockShape& shape, RankRange tile,
-               std::span<const std::vector<Level>> levels) {
+Sheet sheet_of(const BlockShape& shape, RankRange tile, std::span<const std::vector<Level>> levels,
+               const Tallies& tallies) {
   const auto work_ns = [=](size_t region, size_t plane, size_t rank) {
     return levels[region].empty() ? 0 : ns_of(levels[region][plane * tile.count + rank]);
   };
-  return {shape.windows.size(),          tile.count,    levels.size(), work_ns,
-          has_peers(shape.tiling, tile), kValuesPerJump};
+  Sheet sheet = {shape.windows.size(),          tile.count,    levels.size(), work_ns,
+                 has_peers(shape.tiling, tile), kValuesPerJump};
+  sheet.listed_ns = [&](size_t region) {
+    std::vector<int64_t> all;
+    for (size_t plane = 0; plane < tallies.planes(); ++plane) {
+      for (const RankValue& entry : tallies.at(plane, region).slowest()) all.push_back(entry.ns);
+    }
+    return all;
+  };
+  return sheet;
 }
 
 void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
@@ -141,14 +170,14 @@ uint32_t stall_limit(const BlockShape& shape) {
   if (shape.widened() && !shape.step_lists) return kLastResortStalls;
   const uint32_t each_step =
       std::min(kStallsPerStep + shape.tiling.ranks / kRanksPerStall, kMostStalls / kBlockSteps);
-  return each_step * std::max<uint32_t>(shape.saved_steps(), kLeastRoomSteps);
+  return each_step * std::clamp<uint32_t>(shape.saved_steps(), kLeastRoomSteps, kBlockSteps);
 }
 
 void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
   if (summary.stalls.size() > summary.most_stalls) {
     std::vector<Streak> streaks = streaks_of(summary.stalls);
     sort_by_claim(streaks);
-    std::vector<Stall> kept;
+    std::vector<Stall> kept = take_worst(shape, streaks);
     const auto keep = [&](size_t room, const auto& wanted) {
       std::erase_if(streaks, [&](const Streak& streak) {
         if (kept.size() + streak.stalls.size() > room || !wanted(streak.stalls)) return false;

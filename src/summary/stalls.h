@@ -23,7 +23,9 @@ bool has_peers(const Tiling& tiling, RankRange tile);
 
 // `levels` has each work region's lines, one saved step after another, and must outlive the sheet.
 // They are within 0.7% of the values, each of which would take three cache misses to fetch.
-Sheet sheet_of(const BlockShape& shape, RankRange tile, std::span<const std::vector<Level>> levels);
+// `tallies` are of the same steps, and must outlive it too.
+Sheet sheet_of(const BlockShape& shape, RankRange tile, std::span<const std::vector<Level>> levels,
+               const Tallies& tallies);
 // Gives the summary a stall for each step of the excursions that were found in that sheet, as far
 // as it has room. Those get their exact values from `steps`.
 void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
@@ -33,8 +35,9 @@ void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
 std::vector<std::span<const Stall>> streaks_in(std::vector<Stall>& stalls);
 
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
-// consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Brief
-// ones that the decoded values would lose have room beyond the limit, unless they recur.
+// consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Those
+// with the most excess stay under any limit, even of zero. Brief ones that the decoded values would
+// lose have room beyond the limit too, unless they recur.
 void keep_worst_stalls(const BlockShape& shape, Summary& summary);
 
 // Estimates are stored to seven significant bits, as these numbers, which rise with them.

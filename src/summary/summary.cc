@@ -70,7 +70,7 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
   std::vector<std::vector<Level>> levels(shape.widened() ? 0 : windows.regions());
   summary.windows = tally_grid(shape, windows, work, levels);
   if (shape.widened()) return summary;
-  const Sheet sheet = sheet_of(shape, windows.ranks(), levels);
+  const Sheet sheet = sheet_of(shape, windows.ranks(), levels, summary.windows);
   ExcursionFinder finder(sheet);
   for (const size_t region : finder.regions()) {
     if (!levels[region].empty()) finder.examine(region, levels[region]);

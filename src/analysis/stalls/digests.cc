@@ -81,6 +81,11 @@ std::vector<Spell> Digests::spells() const {
   }));
 }
 
+StepRange Digests::plane_with(uint64_t step) const {
+  const std::vector<StepRange>& planes = at(trace_.blocks({step, 1}).first).planes;
+  return *std::ranges::upper_bound(planes, step, {}, &StepRange::end);
+}
+
 Digests::Peak Digests::usual_peak(StepRange steps, size_t column, double share) const {
   std::vector<Peak> peaks;
   const Range<size_t> blocks = trace_.blocks(steps);
@@ -123,11 +128,14 @@ bool Digests::uphold(const Spell& spell, StepRange steps) const {
     return true;
   const auto tops = [&](StepRange side) {
     const double slowest_ns = usual_peak(side, spell.column, 0.75).slowest_ns;
-    return slowest_ns > 0 && spell.per_step(spell.ns) >= kLikeness * slowest_ns;
+    return slowest_ns > 0 && spell.per_step(spell.ns) >= kLeastRise * slowest_ns;
   };
-  return steps.count <= kLongestStallSteps && tops({steps.end(), kSideSteps}) &&
-         (is_start_up(steps, trace_.steps()) ||
-          tops(widened_by(steps, kSideSteps).within({0, steps.first})));
+  // The list of a window that holds the spell says nothing of the steps beside it.
+  const StepRange own = spanning(plane_with(steps.first), plane_with(steps.end() - 1));
+  const StepRange before = widened_by(own, kSideSteps).within({0, own.first});
+  return steps.count <= kLongestStallSteps &&
+         (own.end() < trace_.steps() ? tops({own.end(), kSideSteps}) : steps.end() < own.end()) &&
+         (is_start_up(steps, trace_.steps()) || (own.first > 0 ? tops(before) : steps.first > 0));
 }
 
 std::vector<Lead> Digests::leads() const {

@@ -59,6 +59,7 @@ class Digests {
   };
 
   const Digest& at(size_t block) const { return digests_[block - blocks_.first]; }
+  StepRange plane_with(uint64_t step) const;  // One of a spell's.
   // Of those of the steps in which the region ran, with that share of them below it.
   Peak usual_peak(StepRange steps, size_t column, double share) const;
   bool may_go_on(const Spell& spell, uint64_t step) const;

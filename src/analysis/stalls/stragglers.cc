@@ -148,10 +148,10 @@ Stragglers StragglerSearch::finish() {
            std::ranges::all_of(indexes(own.first, own.end()),
                                [&](size_t block) { return shows_steps(trace_.block(block)); });
   };
-  const std::vector<Spell> shown =
+  const Searched searched =
       search_values(trace_, chapters, selection_, filtered(spells, is_shown), attempts);
   std::erase_if(spells, is_shown);
-  append(spells, shown);
+  append(spells, searched.spells);
   std::erase_if(spells, [&](const Spell& of) { return is_only_life(trace_, of); });
   append(spells, digests_.holdups());
   // A lag in several regions must not lose its part in a selected one to the account of another.
@@ -159,6 +159,8 @@ Stragglers StragglerSearch::finish() {
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);
 
+  for (const StepRange steps : merged(searched.with_load))
+    found.load_steps += steps.within(selection_.steps).count;
   for (size_t index = blocks.first; index < blocks.end(); ++index) {
     const query::Block& block = trace_.block(index);
     if (!block.steps().overlaps(selection_.steps)) continue;
@@ -166,7 +168,9 @@ Stragglers StragglerSearch::finish() {
       found.unreadable.push_back({block.steps(), attempts.problems[index]});
     if (digests_.has(index) && !is_searched(block.steps()) && shows_steps(block))
       found.unsearched_steps += block.shape.saved_steps();
-    if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();
+    const auto is_own = [&](StepRange of) { return of.overlaps(block.steps()); };
+    if (digests_.is_overfull(index) || std::ranges::any_of(searched.overfull, is_own))
+      found.overfull_steps += block.shape.saved_steps();
     if (block.shape.wide()) {
       found.blind_steps += block.shape.saved_steps();
     } else if (block.cut() == query::Cut::kClock) {

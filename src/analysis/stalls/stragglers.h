@@ -37,10 +37,11 @@ struct Stragglers {
   std::vector<Episode> periodic;
   std::vector<Spell> spells;  // Each rank's part in `episodes`. These alone are in no order.
   std::vector<Unreadable> unreadable;
-  // Of the selected blocks' steps: those whose values were not searched, and those in which the
-  // writer had more stalls than room.
+  // Of the selected blocks' steps: those whose values were not searched, and those that had more
+  // stalls than the writer had room for, or the search time.
   uint64_t unsearched_steps = 0;
   uint64_t overfull_steps = 0;
+  uint64_t load_steps = 0;  // Those in which a rise was taken for load that moves.
   // Those whose work is known only by windows, those of blocks that are one window, and ticks.
   uint64_t summed_steps = 0;
   uint64_t blind_steps = 0;

@@ -344,6 +344,63 @@ TEST(Stragglers, FrequentPausesAreAllListed) {
   EXPECT_EQ(listed, 512U);
 }
 
+size_t count_listed(const Stragglers& found) {
+  return sum_of(found.episodes, [](const Episode& of) { return of.ranks.size(); });
+}
+
+TEST(Stragglers, MildPausesAreListedThoughEveryStepHasOne) {
+  for (const uint32_t ranks : {8, 64, 256}) {
+    Grid grid = Model{.ranks = ranks, .steps = 200, .spread = 0.01}.grid();
+    size_t pauses = 0;
+    for (size_t step = 5; step < 195; ++step) {
+      for (uint32_t first = 0; first < ranks; first += 64, ++pauses) {
+        const auto rank =
+            static_cast<uint32_t>(first + (step * 27 + first * first / 512) % std::min(ranks, 64U));
+        slow_down(grid, {step, 1}, {rank, 1}, {0, 1}, 1.6);
+      }
+    }
+    const Stragglers found = search(trace_of(grid));
+    EXPECT_EQ(count_listed(found) + found.periodic.size(), pauses) << ranks;
+  }
+}
+
+TEST(Stragglers, ARiseOfOverAFifthIsListedHoweverLongItLasts) {
+  for (const uint64_t length : {2, 10, 30, 100}) {
+    Grid grid = Model{.ranks = 64, .steps = 200, .spread = 0, .noise = 0.01}.grid();
+    slow_down(grid, {70, length}, {9, 1}, {0, 1}, 1.3);
+    EXPECT_THAT(episodes_of(grid), ElementsAre(is({70, length}, {9, 1})));
+    if (length > kBlockSteps) continue;
+    EXPECT_THAT(episodes_of(grid, {}, kStoredOnly), ElementsAre(is({70, length}, {9, 1})));
+  }
+}
+
+TEST(Stragglers, RisesThatWereTakenForLoadAreOwnedUpTo) {
+  Grid grid = kCalm.grid();
+  EXPECT_THAT(describe_limits(search(trace_of(grid))), IsEmpty());
+  for (size_t step = 0; step < 150; step += 2)
+    slow_down(grid, {step, 10}, {static_cast<uint32_t>(step * 37 % 127), 1}, {0, 1}, 3);
+  EXPECT_THAT(describe_limits(search(trace_of(grid))),
+              ::testing::Contains(HasSubstr("left out as load that moves")));
+}
+
+TEST(Stragglers, TheWorstIsListedOnAnyBudgetThoughBriefOnesFillTheBlock) {
+  for (const uint64_t length : {8, 20, 45}) {
+    Grid grid = Model{.ranks = 128, .steps = 256, .spread = 0.01}.grid();
+    std::mt19937_64 random(length);
+    for (int i = 0; i < 2500; ++i)
+      slow_down(grid, {random() % 256, 1}, {static_cast<uint32_t>(10 + random() % 118), 1},
+                {1 + random() % 3, 1}, 3);
+    slow_down(grid, {75, length}, {9, 1}, {0, 1}, 2);
+    for (const query::BlockOptions& options : {query::BlockOptions{.window_steps = 8},
+                                               {.window_steps = 16, .step_lists = false},
+                                               {.window_steps = 64, .step_lists = false}}) {
+      const std::vector<Episode> found = search(trace_of(grid, options)).episodes;
+      ASSERT_FALSE(found.empty());
+      EXPECT_THAT(found[0], is({75, length}, {9, 1})) << options.window_steps;
+    }
+  }
+}
+
 TEST(Stragglers, OneInTheLastStepMayGoOn) {
   Grid grid = kCalm.grid();
   slow_down(grid, {159, 1}, {5, 1}, {0, 1}, 3);

@@ -6,6 +6,7 @@
 
 #include "analysis/stalls/stragglers.h"
 #include "analysis/wording/figures.h"
+#include "analysis/wording/places.h"
 #include "query/describe.h"
 
 namespace laggard::analysis {
@@ -29,7 +30,7 @@ std::string hosts_text(const query::Hosts& hosts, const Episode& episode) {
 }
 
 std::string region_text(const query::Trace& trace, const Episode& episode) {
-  std::string text = printable(trace.regions()[episode.column].name);
+  std::string text = place_of(trace, episode.column, episode.excess_ns());
   if (episode.elsewhere_ns > 0) text += " and others";
   if (episode.period != 0) text += fmt::format(" (every {} steps)", episode.period);
   if (is_ongoing(trace, episode)) text += " (to the end)";
@@ -105,6 +106,14 @@ std::vector<std::string> describe_limits(const Stragglers& found) {
         "In {} there were more stalls than the trace keeps exactly, so mild ones, or some ranks of "
         "a large one, may be missing.",
         count_text(found.overfull_steps, "step")));
+  }
+  if (found.load_steps > 0) {
+    sentences.push_back(fmt::format(
+        "In {} some rises were left out as load that moves, since other processes had the like at "
+        "about that time. So are long stalls that are too frequent to leave a pause. `laggard "
+        "report` "
+        "has what they cost.",
+        count_text(found.load_steps, "step")));
   }
   if (found.unsearched_steps > 0) {
     sentences.push_back(fmt::format(

@@ -45,8 +45,9 @@ constexpr ptrdiff_t kRunsNextDoor = 3;
 class GroupSearch {
  public:
   GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps,
-              const query::Trace& trace)
-      : regions_(trace.regions()),
+              const query::Trace& trace, Searched& searched)
+      : searched_(searched),
+        regions_(trace.regions()),
         planes_(planes),
         levels_(levels),
         steps_(steps),
@@ -55,7 +56,8 @@ class GroupSearch {
         loads_(mapped(levels.columns,
                       [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
 
-  void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
+  void find(std::span<const Spell> stored) {
+    std::vector<Spell>& spells = searched_.spells;
     const auto first = std::ssize(spells);
     for (const Excursion& excursion : find_excursions(false)) add_spells(excursion, false, spells);
     // Hiccups, of its own rank or of all, must not blur a long stall's edges or pass for its end.
@@ -85,6 +87,10 @@ class GroupSearch {
     size_t farthest = 0;
   };
 
+  void note_load(StepRange steps) {
+    if (steps.overlaps(steps_)) searched_.with_load.push_back(steps.within(steps_));
+  }
+
   size_t plane_of(uint64_t step) const {
     return std::ranges::lower_bound(planes_, step, {}, &Plane::step) - planes_.begin();
   }
@@ -93,11 +99,18 @@ class GroupSearch {
     return {plane_of(spell.steps.first), spell.steps.count};
   }
 
-  std::vector<Excursion> find_excursions(bool without_spikes) const {
+  std::vector<Excursion> find_excursions(bool without_spikes) {
     const auto work_ns = std::bind_front(&DecodedLevels::ns, &levels_);
+    const auto listed_ns = [this](size_t column) {
+      std::vector<int64_t> all;
+      for (const Plane& plane : planes_) {
+        if (plane.has_lists()) append(all, mapped(plane.tally(column).slowest(), &RankValue::ns));
+      }
+      return all;
+    };
     const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
                                  work_ns, true, kValuesPerJump, kDecodedSevereRatio, true,
-                                 without_spikes ? static_cast<int>(kBriefSteps) : 1});
+                                 without_spikes ? static_cast<int>(kBriefSteps) : 1, listed_ns});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
@@ -112,6 +125,10 @@ class GroupSearch {
           return finder;
         },
         [&](size_t, const ExcursionFinder& finder) { all.take_from(finder); });
+    if (!all.examined_all()) searched_.overfull.push_back(steps_);
+    for (size_t plane = 0; plane < planes_.size(); ++plane) {
+      if (all.has_load()[plane]) note_load({planes_[plane].step, 1});
+    }
     return std::move(all).finish();
   }
 
@@ -299,6 +316,8 @@ class GroupSearch {
     const Range<size_t> planes = planes_of(spell);
     if (plane_of(spell.steps.end()) != planes.end()) return false;
     const query::Block& block = planes_[planes.first].reader->block();
+    if (spell.steps.count > kBriefSteps && tops_all_beside(spell))
+      return !levels_.grouped || tops_its_group(spell);
     if (!was_judged_as_load(spell) &&
         (is_load(spell) ||
          (block.shape.widened() && spell.ratio() < kSevereRatio && !tops_the_lists(spell))))
@@ -316,6 +335,26 @@ class GroupSearch {
     };
     return (spell.steps.count <= kBriefSteps && !may_go_on(-1) && !may_go_on(1)) ||
            is_proved(spell, spell.steps);
+  }
+
+  // Whether the exact lists show that no rank took nearly as long before it or after it. Then it
+  // fell back, and is no load that moves, however rough the values are.
+  bool tops_all_beside(const Spell& spell) const {
+    const Range<size_t> own = planes_of(spell);
+    for (const int direction : {-1, 1}) {
+      const Plane& edge = planes_[direction < 0 ? own.first : own.end() - 1];
+      // A window's list holds the spell itself.
+      const StepRange with_it = edge.has_lists() ? StepRange{edge.step, 1} : edge.window.steps;
+      const auto slowest_ns = mapped(
+          planes_beside(spell.column, plane_of(direction < 0 ? with_it.first : with_it.end() - 1),
+                        direction),
+          [&](size_t of) {
+            return planes_[of].per_step(planes_[of].tally(spell.column).max_ns());
+          });
+      if (slowest_ns.empty() || spell.per_step(spell.ns) < kLikeness * quantile(slowest_ns, 0.5))
+        return false;
+    }
+    return true;
   }
 
   // The median of a figure in the planes on both sides of a spell.
@@ -421,11 +460,15 @@ class GroupSearch {
       if (!brief) swell_ns = std::min(swell_ns, swell_at(spell.column, side->farthest));
     }
     const double own_error_ns = error_ns(spell);
-    return spell.ns - own_error_ns - side_error_ns >= kLeastRise * spell.usual_ns &&
-           own_error_ns <= kMostErrorShare * spell.ns &&
-           2 * (own_error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
-           spell.steps.count <= kLongestStallSteps &&
-           (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
+    if (spell.ns - own_error_ns - side_error_ns < kLeastRise * spell.usual_ns ||
+        own_error_ns > kMostErrorShare * spell.ns ||
+        2 * (own_error_ns + side_error_ns) > spell.ns - spell.usual_ns ||
+        spell.steps.count > kLongestStallSteps)
+      return false;
+    const bool tops_load =
+        brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns;
+    if (!tops_load) note_load(spell.steps);
+    return tops_load;
   }
 
   // Beside one huge value, all but the listed ones may decode as zero. Their exact sum then shows
@@ -496,6 +539,7 @@ class GroupSearch {
     return swells_[column][plane / kBriefSteps];
   }
 
+  Searched& searched_;
   std::span<const Region> regions_;
   std::span<const Plane> planes_;
   const DecodedLevels& levels_;
@@ -542,25 +586,30 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
   return chapters;
 }
 
-std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
-                                 const query::Selection& selection, std::span<const Spell> stored,
-                                 query::Attempts& attempts) {
+Searched search_values(const query::Trace& trace, std::span<const Chapter> chapters,
+                       const query::Selection& selection, std::span<const Spell> stored,
+                       query::Attempts& attempts) {
   const auto search = [&](size_t index) {
-    std::vector<Spell> found;
+    Searched found;
     const std::vector<Plane> planes =
         open_planes(trace, trace.blocks(chapters[index].seen), attempts);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
       for (const DecodedLevels& group : decode_levels(trace, planes, tiles, attempts))
-        GroupSearch(planes, group, chapters[index].steps, trace).find(stored, found);
+        GroupSearch(planes, group, chapters[index].steps, trace, found).find(stored);
     }
     return found;
   };
   const size_t chapter_levels = kChapterPlanes * (trace.regions().size() + 1) * trace.ranks();
-  std::vector<Spell> spells;
+  Searched all;
+  const auto add = [&](size_t, const Searched& found) {
+    append(all.spells, found.spells);
+    append(all.with_load, merged(found.with_load));
+    append(all.overfull, found.overfull);
+  };
   query::parallel_in_order(
-      chapters.size(), search, [&](size_t, const auto& found) { append(spells, found); },
+      chapters.size(), search, add,
       std::clamp<size_t>(kMostLevels / chapter_levels, 1, query::worker_count()));
-  return spells;
+  return all;
 }
 
 }  // namespace laggard::analysis

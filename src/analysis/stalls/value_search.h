@@ -20,10 +20,18 @@ struct Chapter {
 // They are counted from the trace's start, so that a selection changes no verdict.
 std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps);
 
+struct Searched {
+  std::vector<Spell> spells;
+  // The steps in which a rise was taken for load that moves, and those that had more rises than
+  // could be examined. Each may be there several times.
+  std::vector<StepRange> with_load;
+  std::vector<StepRange> overfull;
+};
+
 // The stalls that start in the chapters, of at least the selected ranks: those of `stored` that the
 // values bear out, and others that the error bounds cannot explain. The two kinds may overlap.
-std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
-                                 const query::Selection& selection, std::span<const Spell> stored,
-                                 query::Attempts& attempts);
+Searched search_values(const query::Trace& trace, std::span<const Chapter> chapters,
+                       const query::Selection& selection, std::span<const Spell> stored,
+                       query::Attempts& attempts);
 
 }  // namespace laggard::analysis

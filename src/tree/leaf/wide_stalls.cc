@@ -9,9 +9,11 @@ namespace laggard::tree {
 namespace {
 
 // A reader trusts that the writer saw both sides of a stall. So the searches overlap, and each
-// keeps those that begin in its own steps and end clear of its edge.
+// keeps those that begin in its own steps and end clear of its edge, as all of up to kBlockSteps
+// do.
 constexpr size_t kSideSteps = 4;
-constexpr size_t kOwnSteps = kBlockSteps - 4 * kSideSteps;
+constexpr size_t kSearchedSteps = 3 * kBlockSteps;
+constexpr size_t kOwnSteps = kSearchedSteps - kBlockSteps - 2 * kSideSteps;
 
 }  // namespace
 
@@ -22,8 +24,8 @@ void add_wide_stalls(const BlockShape& shape, const TileView& tile, Summary& sum
   };
   BlockShape part = shape;
   for (size_t own = 0; own < steps.size(); own += kOwnSteps) {
-    const size_t end = std::min(own - std::min(own, kSideSteps) + kBlockSteps, steps.size());
-    part.windows.assign(steps.begin() + (end - std::min<size_t>(end, kBlockSteps)),
+    const size_t end = std::min(own - std::min(own, kSideSteps) + kSearchedSteps, steps.size());
+    part.windows.assign(steps.begin() + (end - std::min<size_t>(end, kSearchedSteps)),
                         steps.begin() + end);
     Summary found = summarize_tile(part, TileGrid(tile, part.regions, part.windows));
     const uint64_t edge = step_at(end < steps.size() ? end - kSideSteps : end);

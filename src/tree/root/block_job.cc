@@ -261,8 +261,9 @@ BlockJob::Next BlockJob::take_summary(Summary summary) {
   wide_.reset();
   if (now.widened() && is_wide()) {
     wide_ = summary;
-    summary.stalls_dropped |= !summary.stalls.empty();
-    summary.stalls.clear();
+    summary.most_stalls =
+        0;  // The worst is part of the block, and the rest take what room is left.
+    keep_worst_stalls(now, summary);
   }
   std::string stored = encode_summary(now, summary);
   if (!now.widened()) full_detail_ = summary;
@@ -377,13 +378,13 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   return search_on();
 }
 
-// They take only room that is left, so they never cost a block its place.
+// But for the worst, they take only room that is left, so they never cost a block its place.
 void BlockJob::add_wide_stalls(Record& record) const {
   const uint64_t bytes = record.bytes();
   const uint64_t most_bytes = std::min(
       {allowed_bytes(), room_.paced_bytes, bytes + std::max(bytes / 4, kLeastRoomForStalls)});
   const std::string tiles = record.body.substr(summary_->stored.size());
-  for (Summary summary = *wide_; !summary.stalls.empty();
+  for (Summary summary = *wide_; summary.most_stalls > 0;
        keep_worst_stalls(summary_->shape, summary)) {
     const std::string stored = encode_summary(summary_->shape, summary);
     Record fuller = {record.manifest, stored + tiles, record.next_steps, record.trials};
@@ -393,7 +394,7 @@ void BlockJob::add_wide_stalls(Record& record) const {
       record = std::move(fuller);
       return;
     }
-    summary.most_stalls = summary.stalls.size() * 3 / 4;
+    summary.most_stalls = std::min<size_t>(summary.stalls.size(), summary.most_stalls) * 3 / 4;
   }
 }
 
