@@ -2,7 +2,7 @@
 
 import numpy as np
 from reading import Reading, read_aloud, says
-from truth import numbers_in
+from truth import Record, numbers_in
 from words import pattern
 
 
@@ -43,6 +43,22 @@ def change(read: Reading, before: str, after: str) -> None:
         read.near("timeline", printed, true)
 
 
+def check_excess(read: Reading, told: Record) -> None:
+    """Where a rank was over the mean, in the steps in which it was the slowest."""
+    slowest = (read.work[:, told["rank"]] == read.work.max(1)) & (read.work.max(1) > read.work.mean(1))
+    if not told["excess"] or told["slowest_steps"] != slowest.sum() or not read.truth.saved.all():
+        return
+    values = read.values[slowest]
+    over = (values[:, told["rank"]] - values.mean(1)).sum(0)
+    own, excess = over[read.truth.column(told["region"])], told["excess"]
+    read.check("bounds of an excess", excess["least_ns"] - 10 <= own <= excess["most_ns"] + 10, f"{told} for {own}")
+    most = over[read.program.work].max()
+    if excess["proved"]:
+        read.check("most of all in", own >= most - 10, str(told))
+    else:
+        read.marks.aim("region that a rank was probably most of all in", own >= 0.9 * most, str(told))
+
+
 def check_tables(read: Reading) -> None:
     """The figures that are called exact. Where steps lost their lists, they are only bounds."""
     if read.report["budget"]["unlisted_steps"]:
@@ -54,6 +70,7 @@ def check_tables(read: Reading) -> None:
         read.near("exact sum", told["mean_ns"], line.mean(1).sum(), 1e-9, 1)
     for told in read.report["processes"]:
         read.check("slowest steps", told["slowest_steps"] <= (read.work[:, told["rank"]] == read.work.max(1)).sum())
+        check_excess(read, told)
     waited = read.work.max(1) - read.work.mean(1)
     for told in read.report["processes"]:
         slowest = read.work[:, told["rank"]] == read.work.max(1)

@@ -1,7 +1,6 @@
 #include "analysis/causes/culprits.h"
 
 #include <algorithm>
-#include <map>
 #include <unordered_map>
 
 namespace laggard::analysis {
@@ -16,12 +15,11 @@ std::vector<Culprit> find_culprits(const query::Trace& trace, const Series& seri
   if (unit == Unit::kHost && trace.hosts().names.empty()) return {};
   struct Record {
     Culprit culprit;
-    const Moment* last_slowest = nullptr;
     const Moment* last_listed = nullptr;
-    std::map<size_t, double> lost_by_column;
   };
   std::unordered_map<uint32_t, Record> records;
-  for (const Moment& moment : series.moments) {
+  for (uint32_t index = 0; index < series.moments.size(); ++index) {
+    const Moment& moment = series.moments[index];
     const std::span<const RankValue> listed = moment.slowest();
     const size_t tied = std::ranges::count(listed, listed[0].ns, &RankValue::ns);
     // Which of the ranks that tie for the last places are listed is an accident of their numbers.
@@ -38,21 +36,15 @@ std::vector<Culprit> find_culprits(const query::Trace& trace, const Series& seri
       if (clear && std::exchange(record.last_listed, &moment) != &moment)
         record.culprit.listed_steps += moment.steps.count;
       if (!slowest) continue;
-      if (std::exchange(record.last_slowest, &moment) != &moment)
-        record.culprit.slowest_steps += moment.steps.count;
       record.culprit.lost_ns += moment.work.imbalance_ns() / tied;
-      if (moment.slowest_column)
-        record.lost_by_column[*moment.slowest_column] += moment.work.imbalance_ns();
+      std::vector<uint32_t>& moments = record.culprit.slowest_moments;
+      if (!moments.empty() && moments.back() == index) continue;
+      moments.push_back(index);
+      record.culprit.slowest_steps += moment.steps.count;
     }
   }
   std::vector<Culprit> culprits;
-  for (const auto& [id, record] : records) {
-    Culprit& culprit = culprits.emplace_back(record.culprit);
-    culprit.id = id;
-    const auto most = std::ranges::max_element(record.lost_by_column, {},
-                                               [](const auto& of) { return of.second; });
-    if (most != record.lost_by_column.end()) culprit.column = most->first;
-  }
+  for (auto& [id, record] : records) culprits.emplace_back(std::move(record.culprit)).id = id;
   std::ranges::sort(culprits, [](const Culprit& a, const Culprit& b) {
     return std::tie(b.lost_ns, b.listed_steps, a.id) < std::tie(a.lost_ns, a.listed_steps, b.id);
   });

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,7 +18,7 @@ struct Culprit {
   uint64_t slowest_steps = 0;
   uint64_t listed_steps = 0;  // With a place among the ten, and clearly over the mean.
   double lost_ns = 0;         // The imbalance time of the steps in which it was the slowest.
-  std::optional<size_t> column = {};  // Where most of that arose.
+  std::vector<uint32_t> slowest_moments = {};  // Those steps, as places in the series.
 };
 
 enum class Unit : uint8_t { kRank, kHost };

@@ -19,9 +19,6 @@
 namespace laggard::analysis {
 namespace {
 
-// Reading a region's list takes as long as searching so many values for stalls.
-constexpr double kValuesLikeList = 100;
-
 // If steps last less than this share of what they hold, their times were not taken on this clock.
 constexpr double kLeastShareOfClock = 0.25;
 

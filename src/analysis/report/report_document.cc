@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/causes/excess.h"
 #include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
+#include "analysis/wording/places.h"
 #include "model/sequences.h"
 
 namespace laggard::analysis {
@@ -113,7 +115,11 @@ Section stalls(const Report& report, size_t rows) {
   for (const Episode& episode : report.stragglers.episodes) {
     if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
   }
-  return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid), 3};
+  const Table table = episode_table(report.trace, apart, rows, report.grid);
+  return {"Worst stalls" + cut_text(table.rows.size(), report.stragglers.episodes.size()),
+          {},
+          table,
+          3};
 }
 
 Section regions(const Report& report, size_t rows) {
@@ -127,10 +133,11 @@ Section regions(const Report& report, size_t rows) {
     const Load& load = report.loads[column];
     const bool in_part = report.trace.may_have_folded(column, report.series.steps);
     section.table.rows.push_back(
-        {region_text(report.trace, column) + (in_part ? " (in part)" : ""),
+        {place_of(report.trace, column, load.imbalance_ns()) + (in_part ? " (in part)" : ""),
          duration_text(load.imbalance_ns()), fmt::format("{:.2f}", load.balance()),
          percent_text(load.over_mean()), duration_text(load.mean_ns / report.series.saved_steps)});
   }
+  section.table.heads[0] += cut_text(section.table.rows.size(), report.columns.size());
   return section;
 }
 
@@ -155,6 +162,7 @@ Section tree(const Report& report, size_t rows) {
          percent_text(report.share_of_run(report.series.regions[branch.column].mean_ns)),
          printable(region.source)});
   }
+  section.table.heads[0] += cut_text(section.table.rows.size(), branches.size());
   if (!any_source) section.table.heads.back().clear();
   return section;
 }
@@ -190,14 +198,28 @@ Section timeline(const Report& report) {
   return section;
 }
 
+size_t count_slowest(std::span<const Culprit> all) {
+  return std::ranges::count_if(all, [](const Culprit& of) { return of.slowest_steps > 0; });
+}
+
+// "advect (62%)", with the marks of an estimate where the bounds leave room for doubt.
+std::string excess_text(const Report& report, const Culprit& rank) {
+  const std::optional<Excess> excess =
+      find_excess(report.trace, report.series, rank, report.group.has_value());
+  if (!excess) return "";
+  const auto share = [&](double ns) { return percent_text(ns / excess->all_work_ns); };
+  const bool is_exact = !report.group && share(excess->least_ns) == share(excess->most_ns);
+  return fmt::format("{}{} ({}{})", excess->is_proved ? "" : "probably ",
+                     place_of(report.trace, excess->column, excess->ns), is_exact ? "" : "~",
+                     share(excess->ns));
+}
+
 Section culprits(const Report& report, size_t rows) {
   const query::Hosts& hosts = report.trace.hosts();
   Section section = {
-      report.series.is_unlisted()
-          ? "Who was the slowest (estimates: a widened window's slowest counts for all its steps)"
-          : "Who was the slowest",
+      "Who was the slowest",
       {},
-      {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Mostly in"},
+      {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Most of all in"},
        "><>><"},
       4};
   const auto share = [&](const Culprit& of) {
@@ -207,15 +229,21 @@ Section culprits(const Report& report, size_t rows) {
     if (rank.slowest_steps == 0) break;
     section.table.rows.push_back({std::to_string(rank.id), printable(hosts.name_of(rank.id)),
                                   share(rank), duration_text(rank.lost_ns),
-                                  region_text(report.trace, rank.column)});
+                                  excess_text(report, rank)});
   }
+  section.title += cut_text(section.table.rows.size(), count_slowest(report.ranks));
+  if (report.series.is_unlisted())
+    section.title += " (estimates: a widened window's slowest counts for all its steps)";
   std::vector<std::string> each;
   for (const Culprit& host : first_of(report.hosts, rows)) {
     if (host.slowest_steps == 0 || hosts.names.size() == 1) break;
     each.push_back(fmt::format("{} {} ({} of steps)", printable(hosts.names[host.id]),
                                duration_text(host.lost_ns), share(host)));
   }
-  if (!each.empty()) section.lines.push_back(fmt::format("By host: {}.", fmt::join(each, ", ")));
+  if (!each.empty())
+    section.lines.push_back(fmt::format("By host{}: {}.",
+                                        cut_text(each.size(), count_slowest(report.hosts)),
+                                        fmt::join(each, ", ")));
   return section;
 }
 

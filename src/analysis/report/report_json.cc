@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/causes/excess.h"
 #include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
+#include "analysis/wording/places.h"
 #include "query/endings.h"
 #include "query/whereabouts.h"
 
@@ -129,6 +131,25 @@ Json with_blame(Json json, const Culprit& culprit) {
   return json;
 }
 
+Json process_json(const Report& report, const Culprit& rank) {
+  const query::Trace& trace = report.trace;
+  const std::string_view host = trace.hosts().name_of(rank.id);
+  Json json = {{"rank", rank.id},
+               {"host", or_null(!host.empty(), valid_utf8(host))},
+               {"region", nullptr},
+               {"excess", nullptr}};
+  if (const auto excess = find_excess(trace, report.series, rank, report.group.has_value())) {
+    json["region"] = region_name(trace, excess->column);
+    json["excess"] = {{"ns", std::round(excess->ns)},
+                      {"least_ns", std::floor(excess->least_ns)},
+                      {"most_ns", std::ceil(excess->most_ns)},
+                      {"all_work_ns", std::round(excess->all_work_ns)},
+                      {"proved", excess->is_proved},
+                      {"may_lie_inside", may_lie_inside(trace, excess->column, excess->ns)}};
+  }
+  return with_blame(std::move(json), rank);
+}
+
 Json budget_json(const query::Trace& trace) {
   const LostDetail found = find_lost_detail(trace);
   return {
@@ -188,13 +209,15 @@ void add_answer(const Report& report, Json& json) {
 void add_tables(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
   json["regions"] = array_of(report.columns, [&](size_t column) {
-    Json region = with_load({{"name", region_name(trace, column)},
-                             {"working_ranks", report.working_ranks[column]},
-                             {"working_groups", report.working_groups[column]},
-                             {"working_share", report.working_shares[column]},
-                             {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
-                             {"in_part", trace.may_have_folded(column, report.series.steps)}},
-                            report.loads[column]);
+    Json region = with_load(
+        {{"name", region_name(trace, column)},
+         {"working_ranks", report.working_ranks[column]},
+         {"working_groups", report.working_groups[column]},
+         {"working_share", report.working_shares[column]},
+         {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
+         {"may_lie_inside", may_lie_inside(trace, column, report.loads[column].imbalance_ns())},
+         {"in_part", trace.may_have_folded(column, report.series.steps)}},
+        report.loads[column]);
     region["mean_ns"] = std::round(report.series.regions[column].mean_ns);
     region["working_shares"] = array_of(report.shares_by_stretch[column], [](const ShareFrom& of) {
       return Json{{"first_step", of.first_step}, {"share", of.share}};
@@ -211,16 +234,10 @@ void add_tables(const Report& report, Json& json) {
   json["change"] = change_json(report.change);
   json["processes_exact"] =
       !report.group && report.series.moments.size() == report.series.saved_steps;
+  json["process_count"] = report.ranks.size();
   json["processes"] = array_of(
-      report.ranks,
-      [&](const Culprit& of) {
-        const std::string_view host = trace.hosts().name_of(of.id);
-        return with_blame({{"rank", of.id},
-                           {"host", or_null(!host.empty(), valid_utf8(host))},
-                           {"region", region_name(trace, of.column)}},
-                          of);
-      },
-      kJsonRows);
+      report.ranks, [&](const Culprit& of) { return process_json(report, of); }, kJsonRows);
+  json["host_count"] = report.hosts.size();
   json["hosts"] = array_of(
       report.hosts,
       [&](const Culprit& of) {

@@ -183,7 +183,6 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
     Moment& moment = moments[plane];
     std::vector<RankValue> totals = mapped(ranks, [](uint32_t rank) { return RankValue{rank, 0}; });
     const double running = running_in(series.moments[sample.moment_of(plane)]);
-    double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {
       const std::span<float> line = sample.edit(plane, column);
       const std::vector<float> own = gather(line, ranks);
@@ -196,8 +195,6 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
       if (is_wait(trace, column)) continue;
       for (size_t i = 0; i < ranks.size(); ++i) totals[i].ns += std::llround(own[i]);
       moment.work.mean_ns += load.mean_ns;
-      if (load.imbalance_ns() > furthest_ns) moment.slowest_column = column;
-      furthest_ns = std::max(furthest_ns, load.imbalance_ns());
     }
     moment.listed =
         std::ranges::partial_sort_copy(totals, moment.entries, slower).out - moment.entries.begin();
@@ -214,7 +211,6 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
     moment.work = all_steps(own.work);
     moment.running_ranks = running_in(moment);
     moment.recorded_ns = own.recorded_ns * steps;
-    moment.slowest_column = own.slowest_column;
     moment.listed = own.listed;
     moment.entries = own.entries;
     for (RankValue& entry : moment.entries) entry.ns *= static_cast<int64_t>(moment.steps.count);

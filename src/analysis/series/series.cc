@@ -24,19 +24,11 @@ void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
   moment.work = Load::of(total, moment.running_ranks);
   moment.listed = total.listed;
   moment.entries = total.entries;
-  double furthest_ns = 0;
   for (size_t region = 0; region < tallies.regions(); ++region) {
     const Tally& tally = tallies.at(moment.tally_row, region);
     const uint32_t column = block.columns[region];
     loads[column] = Load::of(tally, moment.running_ranks);
     moment.recorded_ns += loads[column].mean_ns;
-    if (is_wait(trace, column) || loads[column].imbalance_ns() <= furthest_ns) continue;
-    for (const RankValue& entry : tally.slowest()) {
-      const double over_ns = entry.ns - loads[column].mean_ns;
-      if (entry.rank != total.entries[0].rank || over_ns <= furthest_ns) continue;
-      furthest_ns = over_ns;
-      moment.slowest_column = column;
-    }
   }
 }
 

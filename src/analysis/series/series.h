@@ -18,6 +18,9 @@
 
 namespace laggard::analysis {
 
+// Reading a region's list takes as long as decoding or searching so many values.
+inline constexpr double kValuesLikeList = 100;
+
 // The shortest span that has tallies of its own: a step, or a widened window without step lists.
 // Its times are those of all its steps together.
 struct Moment {
@@ -32,7 +35,6 @@ struct Moment {
   double wall_ns = 0;
   uint32_t listed = 0;
   std::array<RankValue, kSlowest> entries{};
-  std::optional<uint32_t> slowest_column;  // Where the slowest rank was furthest over the mean.
 
   // The ranks with the most total work.
   std::span<const RankValue> slowest() const { return {entries.data(), listed}; }

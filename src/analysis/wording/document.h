@@ -30,7 +30,7 @@ struct Document {
 };
 
 std::string to_terminal(const Table& table);
-// Leaves out spare sections until the rest fit a screen.
+// Leaves out spare sections until the rest fit a screen, and then says so.
 Document fit_to_screen(Document document, const Timeline& timeline);
 // Without its timeline.
 std::string to_terminal(const Section& section);

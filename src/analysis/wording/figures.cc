@@ -10,6 +10,10 @@ std::string percent_text(double fraction) {
   return fmt::format("{:.{}f}%", 100 * fraction, std::abs(fraction) < 0.0995 ? 1 : 0);
 }
 
+std::string cut_text(size_t shown, size_t all) {
+  return shown < all ? fmt::format(" ({} of {})", count_text(shown), count_text(all)) : "";
+}
+
 std::string steps_text(StepRange steps) {
   return fmt::format("step{} {}", steps.count == 1 ? "" : "s", to_text(steps));
 }

@@ -16,6 +16,8 @@ namespace laggard::analysis {
 
 // "4.2%", "57%"
 std::string percent_text(double fraction);
+// " (3 of 27)", or nothing if a list is shown whole.
+std::string cut_text(size_t shown, size_t all);
 // "step 7", "steps 7-26"
 std::string steps_text(StepRange steps);
 // "0-15,32"

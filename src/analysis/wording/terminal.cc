@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "analysis/wording/document.h"
 #include "analysis/wording/figures.h"
@@ -108,10 +109,13 @@ std::string to_terminal(const Table& table) {
 }
 
 Document fit_to_screen(Document document, const Timeline& timeline) {
-  while (std::ranges::count(to_terminal(document, &timeline), '\n') > kScreenLines) {
+  for (bool is_whole = true;
+       std::ranges::count(to_terminal(document, &timeline), '\n') > kScreenLines;) {
     const auto spare = std::ranges::max_element(document.sections, {}, &Section::spare);
     if (spare->spare == 0) break;
     document.sections.erase(spare);
+    if (std::exchange(is_whole, false))
+      document.sections.push_back({"", {"Some tables did not fit the screen. --top N shows all."}});
   }
   return document;
 }
