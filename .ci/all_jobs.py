@@ -1,6 +1,5 @@
 """The list of all that CI does."""
 
-import re
 import subprocess
 from pathlib import Path
 
@@ -13,7 +12,7 @@ WRAPPER_SHARDS = 16
 WORKERS = max(2, len(CORES) // 4)
 # A sanitized program is several times slower and has the same deadlines, so a worker gets a core and a half.
 SANITIZED_WORKERS = max(2, len(CORES) * 2 // 3)
-PRODUCT, SANITIZED = "build/product", "build/sanitized"
+PRODUCT, SANITIZED, PREVIOUS_RELEASE = "build/product", "build/sanitized", "build/previous-release"
 
 
 def lines_of(*command: str) -> list[str]:
@@ -32,8 +31,7 @@ def builds() -> list[Job]:
         build("build/lint", "make", "tidy-folder", kind=Kind.FILLER),
         build("build/tarball", "make", "build-portable", needs=("build/conda",)),
         build("build/aarch64", "make", "build-aarch64"),
-        *(build(f"build/release-{release}", "tests/releases.sh", release)
-          for release in lines_of("tests/releases.sh", "--list")),
+        build(PREVIOUS_RELEASE, "tests/previous_release.sh"),
         # Nearly all of its time goes into four builds. Their tests time nothing, and run every time.
         build("golden", "make", "golden"),
     ]
@@ -73,9 +71,9 @@ def bug_scripts(as_controls: bool) -> list[Job]:
 
     def script(name: str, cores: str) -> Job:
         text = Path(SOURCE, "tests/bugs", f"{name}.py").read_text()
-        releases = [f"build/release-{major}.{minor}" for major, minor in re.findall(r"LAGGARD_(\d+)_(\d+)", text)]
+        needs = [PRODUCT, PREVIOUS_RELEASE] if "LAGGARD_PREVIOUS" in text else [PRODUCT]
         kind = Kind.TIMED if cores == "own" else Kind.SLEEPER
-        return Job(f"bugs/{name}", kind, [*runner, Path(name).name], [PRODUCT, *sorted(set(releases))])
+        return Job(f"bugs/{name}", kind, [*runner, Path(name).name], needs)
 
     return [script(*line.split()) for line in lines_of(*runner, "--list")]
 

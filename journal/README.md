@@ -161,6 +161,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [one-simulated-application](one-simulated-application.md): Every simulated scenario runs the real recorder, and one checker follows each life.
 - [simulation](simulation.md): A model, a seeded simulation and a fuzzer check the protocols.
 - [fault-suite](fault-suite.md): Real processes are checked from outside.
+- [ci-caches](ci-caches.md): Compiled objects and passes of clang-tidy are remembered outside the clone, and tests never are.
+- [previous-release-only](previous-release-only.md): Laggard runs beside the previous release only, and opens what any release stored.
 - [ci-scheduler](ci-scheduler.md): CTest schedules all of CI, and each kind of job gets the cores that it needs.
 - [fault-check-of-run](fault-check-of-run.md): An independent check of `run` and of ticks.
 - [fault-check-of-budget-and-launches](fault-check-of-budget-and-launches.md): One of tight budgets and of scripts.

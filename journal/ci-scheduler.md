@@ -51,6 +51,7 @@ And the sanitized suite, whose programs are several times slower but keep the pr
 | **Builds, then the ordinary tests, then the sanitized suite and the linters on separate cores** | Chosen. No test shares a core with computation, and no test's load depends on what there was to build |
 
 The cost is the idle cores at the end of each stage. On 24 cores, the second stage took about 16 minutes.
+The linters have since [moved into the first stage](ci-caches.md).
 
 ## Holes in the checks
 

@@ -4,7 +4,7 @@
 
 #include <pthread.h>
 
-#include "newer_calls.h"
+#include "laggard/tool.h"
 #include "path_file.h"
 #include "paths/polling_loop.h"
 #include "recorder/library/layout.h"
@@ -54,7 +54,7 @@ class OtherThread {
 
   // The agent watches the thread that started MPI, whose sleep says nothing of another's regions.
   static bool is_of_use(const OwnPathFile& file) {
-    const int thread = laggard_thread != nullptr ? laggard_thread() : 0;
+    const int thread = laggard_thread();
     return thread == 0 || thread == file.contents().thread;
   }
 

@@ -10,7 +10,7 @@
 
 #include "bytes_sent.h"
 #include "choice.h"
-#include "newer_calls.h"
+#include "laggard/tool.h"
 #include "next_symbol.h"
 #include "outermost_call.h"
 #include "path_file.h"
@@ -277,8 +277,7 @@ void start(Model model) {
   if (copy == ProgramsCopy::kOutOfReach && rank_and_size(model).first == 0)
     say_that_copy_is_out_of_reach("MPI calls");
   if (model == Model::kWorld) laggard_join_world();
-  if (!links_recorder && !has_kokkos_tool() && laggard_expect_no_regions != nullptr)
-    laggard_expect_no_regions();
+  if (!links_recorder && !has_kokkos_tool()) laggard_expect_no_regions();
   // As with --mpi-step, unless the program ends steps itself.
   const bool makes_steps =
       strcasecmp(variable("LAGGARD_MPI_STEP", "none"), "none") != 0 && !ends_own_steps();

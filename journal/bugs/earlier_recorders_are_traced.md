@@ -9,4 +9,4 @@ programs run unchanged. Excess regions were said to fold into one, into two, or 
 
 **Fix** Any later command traces a program, and the manual says so. The README names both limits.
 
-**Since** Release 1.4 reads only its own rings. `earlier_recorders_run_unharmed.py` checks that such a program runs, and is told to relink.
+**Since** Release 1.4 reads only its own rings. Such a program runs, and is told to relink. CI [no longer builds release 1.3](../previous-release-only.md).

@@ -12,4 +12,5 @@ upgraded.
 **Fix.** Such an end gives way to the segments in a file. The stores still take an end from release 1.3, so their own
 copy stays short.
 
-**Test.** `tests/bugs/upgrades/old_close_ends_a_new_run_without_its_segments.py`.
+**Test.** `tests/bugs/upgrades/old_close_ends_a_new_run_without_its_segments.py`, now with the previous release, which reads
+segments. `tests/bugs/salvage/close_if_any_ignores_late_segments.py` has an end that went without them.

@@ -90,10 +90,6 @@ bool HealthCheck::is_wanted(const std::string& run) const {
 
 void HealthCheck::take(Report& report, Answer& answer) const {
   for (RunEntry& entry : *report.mutable_holdings()->mutable_runs()) {
-    if (!report.has_serial()) {  // A store of release 1.3 or earlier lists all, and has no totals.
-      report.set_records(report.records() + entry.state().committed().records());
-      report.set_bytes(report.bytes() + entry.state().committed().bytes());
-    }
     if (is_wanted(entry.name())) answer.runs[entry.name()].Swap(&entry);
   }
   report.mutable_holdings()->clear_runs();

@@ -21,14 +21,15 @@ void Reporter::send_health(const net::Address& to) {
 }
 
 void Reporter::on_request(const net::Address& from, const ReportRequest& request) {
+  if (!request.has_listing()) return;
   const Listing& listing = request.listing();
-  if (request.has_listing() && !listing.has_prefix() && listing.names_size() <= 1)
+  if (!listing.has_prefix() && listing.names_size() <= 1)
     return send(context_.io, from, page(listing));
   if (!waiting_.contains(from)) {
     if (turns_.size() >= kMostWaiting) return;
     turns_.push_back(from);
   }
-  waiting_[from] = request;
+  waiting_[from] = listing;
   on_tick();
 }
 
@@ -38,11 +39,7 @@ void Reporter::on_tick() {
   for (; !turns_.empty() && context_.io.now() >= free_at_; turns_.pop_front()) {
     const auto waiter = waiting_.extract(turns_.front());
     if (!waiter) continue;
-    if (!waiter.mapped().has_listing()) {
-      send_all_runs(waiter.key());
-      continue;
-    }
-    const Message message = page(waiter.mapped().listing());
+    const Message message = page(waiter.mapped());
     charge(message);
     send(context_.io, waiter.key(), message);
   }
@@ -80,21 +77,6 @@ Message Reporter::page(const Listing& listing) const {
     add(*entry->second, report);
   }
   return message;
-}
-
-// Commands of release 1.3 and earlier know no pages. All that are waiting share one list.
-void Reporter::send_all_runs(const net::Address& first) {
-  Message message;
-  Report& report = *message.mutable_report() = owner_.health();
-  for (const auto& [run, replica] : replicas_.all()) add(*replica, report);
-  charge(message);
-  const net::Bytes bytes = net::serialize(message);
-  context_.io.send(first, net::Service::kStore, bytes);
-  std::erase_if(waiting_, [&](const auto& waiter) {
-    if (waiter.second.has_listing()) return false;
-    context_.io.send(waiter.first, net::Service::kStore, bytes);
-    return true;
-  });
 }
 
 }  // namespace laggard::store

@@ -34,13 +34,12 @@ class Reporter {
  private:
   Message page(const Listing& listing) const;
   void add(Replica& replica, Report& report) const;
-  void send_all_runs(const net::Address& first);
   void charge(const Message& message);
 
   Context& context_;
   const Replicas& replicas_;
   const Owner& owner_;
-  std::map<net::Address, ReportRequest> waiting_;
+  std::map<net::Address, Listing> waiting_;
   std::deque<net::Address> turns_;  // It may have clients that wait no longer.
   net::Time free_at_{};
 };

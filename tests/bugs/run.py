@@ -26,6 +26,7 @@ from lib.internal_errors import MARK as INTERNAL_ERROR
 
 HERE = Path(__file__).resolve().parent
 SOURCE = HERE.parents[1]
+PREVIOUS_RELEASE = SOURCE / "build-previous/build/laggard"
 CORES = sorted(os.sched_getaffinity(0))
 LONGEST_SECONDS = 900
 SHOWS_ITS_BUG = 1
@@ -66,9 +67,8 @@ def verdict_of(status, output, may_show, must_show):
 
 def play(script, args, free_cores, is_last_try=False):
     log = args.logs / f"{script.parent.name}.{script.stem}.log"
-    releases = {"LAGGARD_" + folder.name.replace(".", "_"): str(folder / "build/laggard")
-                for folder in SOURCE.glob("build-releases/*")}
-    variables = {**releases, **os.environ, "PYTHONDONTWRITEBYTECODE": "1", "CONTROL": str(int(args.control))}
+    variables = {"LAGGARD_PREVIOUS": str(PREVIOUS_RELEASE), **os.environ, "PYTHONDONTWRITEBYTECODE": "1",
+                 "CONTROL": str(int(args.control))}
     cores, began = free_cores.get(), time.monotonic()
     with log.open("w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         command = ["timeout", "-k", "10", str(LONGEST_SECONDS), "taskset", "-c", cores, script, args.laggard]

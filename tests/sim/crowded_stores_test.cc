@@ -131,15 +131,6 @@ class CrowdedStores : public testing::Test {
     leaders_asks_ += message.ask().intent() != store::Ask::LOOK ? 1 : 0;
   }
 
-  // Makes what is sent look as if release 1.3 had sent it.
-  void speak_as_release_1_3(const std::function<void(store::Message&)>& change) {
-    world_.tamper = [change](net::Service, net::Bytes& bytes) {
-      store::Message message = store::parse(*bytes).value();
-      change(message);
-      bytes = net::serialize(message);
-    };
-  }
-
   // One record may have been under way.
   bool all_save_again() {
     const auto records = [](const Machine* saver) {
@@ -182,16 +173,6 @@ TEST_F(CrowdedStores, APauseOfTwoCostsNoWorkForTheEndedRuns) {
   EXPECT_LE(longest_list_, kLive);
 }
 
-TEST_F(CrowdedStores, NorDoesItWithJobsOfRelease13) {
-  speak_as_release_1_3([](store::Message& message) {
-    if (message.has_health_request()) message.mutable_report_request();
-  });
-  pause_two(5s);
-  EXPECT_TRUE(all_save_again());
-  EXPECT_GT(reports_, 0U);
-  EXPECT_LE(longest_list_, kLive);
-}
-
 TEST_F(CrowdedStores, ARestartOfAllCostsAFewListsHoweverLateOneIs) {
   store(0).crash(1s);
   store(1).crash(2s);
@@ -205,11 +186,13 @@ TEST_F(CrowdedStores, ARestartOfAllCostsAFewListsHoweverLateOneIs) {
   EXPECT_EQ(whole_lists_, 0U);
 }
 
-TEST_F(CrowdedStores, StoresOfRelease13GetWholeListsButSeldom) {
-  speak_as_release_1_3([](store::Message& message) {
+TEST_F(CrowdedStores, StoresThatNeverSayTheyHaveAListGetWholeOnesButSeldom) {
+  world_.tamper = [](net::Service, net::Bytes& bytes) {
+    store::Message message = store::parse(*bytes).value();
     EXPECT_FALSE(message.has_page());
     if (message.has_gossip()) message.mutable_gossip()->clear_has_list();
-  });
+    bytes = net::serialize(message);
+  };
   for (size_t index = 0; index < store::kStores; ++index) store(index).crash(1s);
   EXPECT_TRUE(all_save_again());
   wait(1min);

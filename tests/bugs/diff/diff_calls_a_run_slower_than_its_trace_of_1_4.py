@@ -7,14 +7,15 @@ The `diff` of 1.4.0 finds no change in the same two traces.
 
 Promise: `diff` says which run was faster, and traces of earlier releases are read rightly.
 
-Trigger: untimed output after the last step, and traces of two releases. CONTROL=1 makes both with this one.
+Trigger: untimed output after the last step, and traces of two releases. Release 1.4.0 made the kept trace
+    from the program below. CONTROL=1 makes both with this one.
 
 Cause: `add_tails` gave a trace without `last_finish_ns` only its tails in regions, and the other all its time.
 """
 import json
-import os
 
-from lib.programs import CONTROL, LAGGARD, RECORDER, build, call, give_up, run, verdict
+from lib.answers import kept
+from lib.programs import CONTROL, LAGGARD, RECORDER, build, call, run, verdict
 
 PROGRAM = r"""
 #include <laggard/laggard.h>
@@ -25,13 +26,11 @@ int main(void) {
   sleep(3);
   laggard_finish();
 }"""
-first = LAGGARD if CONTROL else os.environ.get("LAGGARD_1_4") or give_up("LAGGARD_1_4 is not set")
-folder = os.path.dirname(first)
-build(PROGRAM, RECORDER[0], f"-L{folder}", f"-Wl,-rpath,{folder}", "-llaggard", out="first", compiler="cc")
 build(PROGRAM, *RECORDER, compiler="cc")
-if call([first, "run", "--out", "first.lag", "--", "./first"]).returncode:
-    give_up("the first run failed")
+first = kept("untimed_end_of_1_4_0")
+if CONTROL:
+    run(["./app"], out=(first := "first.lag"))
 run(["./app"])
-answer = json.loads(call([LAGGARD, "diff", "first.lag", "t.lag", "--json"]).stdout)
+answer = json.loads(call([LAGGARD, "diff", first, "t.lag", "--json"]).stdout)
 more = (answer["b"]["total_ns"] - answer["a"]["total_ns"]) / 1e9
 verdict(answer["verdict"] != "slower" or more < 2, "no slowdown of 3 s", f"{answer['verdict']}, by {more:.2f} s")

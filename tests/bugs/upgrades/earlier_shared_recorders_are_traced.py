@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 """A program that loads an earlier release's shared recorder must be traced without being linked again.
 
-Trigger: a program is linked with the shared recorder of release 1.3 (beside LAGGARD_1_3),
-and run with and without the preloaded libraries. With --no-mpi nothing replaces that recorder, so `run` may advise
-relinking instead. CONTROL=1 takes this release's.
+Trigger: a program is linked with the shared recorder of the previous release (beside LAGGARD_PREVIOUS), and run with
+and without the preloaded libraries. CONTROL=1 takes this release's.
 """
 import os
 
@@ -18,15 +17,13 @@ int main(void) {
   puts("came to its end");
 }"""
 wrong = []
-folder = BUILD if CONTROL else os.path.dirname(os.environ["LAGGARD_1_3"])
+folder = BUILD if CONTROL else os.path.dirname(os.environ["LAGGARD_PREVIOUS"])
 build(PROGRAM, RECORDER[0], f"{folder}/liblaggard.so", f"-Wl,-rpath,{folder}", compiler="cc")
 for flags in [], ["--no-mpi"]:
     trace = f"t{''.join(flags)}.lag"
     done = run(["./app"], *flags, out=trace, must_succeed=False)
     if done.returncode != 0 or "came to its end" not in done.stdout:
         wrong.append((trace, done.returncode, done.stderr))
-    if flags and not CONTROL and "link it again" in done.stderr:
-        continue
     if [row["ns"] for row in rows(trace)] != [str(1000 + step) for step in range(20)]:
         wrong.append(trace)
-verdict(not wrong, "every step's value, or with --no-mpi the advice", wrong or "just that")
+verdict(not wrong, "every step's value", wrong or "just that")

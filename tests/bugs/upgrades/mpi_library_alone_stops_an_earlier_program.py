@@ -1,16 +1,16 @@
 #!/usr/bin/python3
-"""A program with the shared recorder of 1.4.0 does not start if only today's MPI library is preloaded.
+"""A program with the previous release's shared recorder does not start if only today's MPI library is preloaded.
 
-Promise: a program that follows the manual of 1.4.0 keeps working. docs/cluster.md preloads that library alone.
+Promise: a program that follows the previous manual keeps working. docs/cluster.md preloads that library alone.
 Trigger: the program finds the earlier recorder. In the control it finds today's.
-Cause: the MPI library needed three calls that the earlier recorder lacks.
+Cause: the MPI library needed calls that the earlier recorder lacked.
 """
 # cores: shared
 import os
 
-from lib.programs import BUILD, CONTROL, RECORDER, build, give_up, mpirun, of_kind, run, seconds, verdict
+from lib.programs import BUILD, CONTROL, RECORDER, build, mpirun, of_kind, run, seconds, verdict
 
-folder = BUILD if CONTROL else os.path.dirname(os.environ.get("LAGGARD_1_4") or give_up("LAGGARD_1_4 is not set"))
+folder = BUILD if CONTROL else os.path.dirname(os.environ["LAGGARD_PREVIOUS"])
 build(r"""
 #include <laggard/laggard.h>
 #include <mpi.h>

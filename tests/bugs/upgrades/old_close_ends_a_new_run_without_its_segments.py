@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""`close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
+"""The previous release's `close` must not cost a newer run the rows that its hosts sealed.
 
-Every reader of 1.3 refuses that run by its format, but `close` exits with 0. The trace has no gap and no mark. This
-release's `close` then says that the run had ended, though the stores still hold the segments of all ranks.
+It may refuse the run, save those rows, or end it without them. Either way this release's `close --out` then gets them
+all. Release 1.3 ended such a run without them, and the next `close` only said that it had ended.
 
 Promises: once a host has been given back, no failure of an aggregator loses its rows (docs/cluster.md), and `close`
     saves segments that cover all ranks (docs/stores.md). After an end that `close` made, the segments stay so that
@@ -30,7 +30,8 @@ def case(laggard):
     job.give_hosts_back()
     if not job.are_rows_on_stores() or stores.saved() == STEPS:
         raise SetUpFailed("no rows were sealed")
-    first = (laggard if CONTROL else Laggard(os.environ["LAGGARD_1_3"]))("close", "tide", "--cluster", stores.file)
+    closer = laggard if CONTROL else Laggard(os.environ["LAGGARD_PREVIOUS"])
+    first = closer("close", "tide", "--cluster", stores.file)
     stores("close", "tide", "--out", "tide.lag", must=True)
     saved = len(laggard.saved_steps("tide.lag"))
     return saved == STEPS, (f"expected {STEPS} steps in the file; came {saved}, after a first `close` that exited with "

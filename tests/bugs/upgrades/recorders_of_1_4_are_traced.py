@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A program that is linked with the recorder of release 1.4 must be traced without being linked again.
+"""A program that is linked with the recorder of release 1.4.1 must be traced without being linked again.
 
 Trigger: a program with times, and small and large counts, is linked with that release's static recorder (beside
-LAGGARD_1_4), and with its shared one. Each runs in steps and in ticks. CONTROL=1 takes this release's recorders.
+LAGGARD_PREVIOUS), and with its shared one. Each runs in steps and in ticks. CONTROL=1 takes this release's recorders.
 """
 import json
 import os
@@ -31,7 +31,7 @@ def lists(trace, *flags):
 
 
 wrong = []
-folder = BUILD if CONTROL else os.path.dirname(os.environ["LAGGARD_1_4"])
+folder = BUILD if CONTROL else os.path.dirname(os.environ["LAGGARD_PREVIOUS"])
 expected = [[first + step for step in range(STEPS)] for first in (1000, 70, 10**10)]
 for library in "liblaggard.a", "liblaggard.so":
     build(PROGRAM, f"-I{folder}/../include", f"{folder}/{library}", f"-Wl,-rpath,{folder}", compiler="cc")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Stores of release 1.3, which know no segments, are upgraded one at a time while hosts are given back.
+"""Stores of the previous release are upgraded one at a time while hosts are given back.
 
 Promise: a rolling upgrade of the stores loses nothing.
 Trigger: three hosts finish far ahead of the fourth. One is given back while all stores are old, one while two are, and
@@ -16,7 +16,7 @@ STEPS = 1000
 def test(lab):
     new = lab.laggard
     lab.cluster(flags=["--block-steps", 8])
-    lab.laggard = new if CONTROL else os.environ["LAGGARD_1_3"]
+    lab.laggard = new if CONTROL else os.environ["LAGGARD_PREVIOUS"]
     lab.stores()
     lab.laggard = new
     for index in range(3):
@@ -44,7 +44,7 @@ def test(lab):
     saved = [sum(line["of"].get(rank, 0) for line in lab.exact("count")) // 1_000_000 for rank in range(4)]
     on_disk = len(list(lab.folder.glob("run.rows/*")))
     are_gone = wait_for(lambda: not list(lab.folder.glob("data?/segments/*")), 30)
-    return saved == [STEPS] * 4 and not lab.gaps() and on_disk == (0 if CONTROL else 2) and are_gone, (
+    return saved == [STEPS] * 4 and not lab.gaps() and not on_disk and are_gone, (
         f"expected {STEPS} steps of each rank; got {saved} with {gap_text(lab.gaps())}, {on_disk} segments on disk, "
         f"and {'none' if are_gone else 'some'} left on the stores")
 

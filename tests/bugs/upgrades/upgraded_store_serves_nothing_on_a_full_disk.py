@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""A store of release 1.3 whose disk is full serves nothing once it is upgraded, not even runs that have ended.
+"""An earlier release's store whose disk is full serves nothing once it is upgraded, not even runs that have ended.
 
-Release 1.3 starts and serves readers on the same disks.
+That release starts and serves readers on the same disks.
 
 Promises: released folders open in every later version (docs/developing.md); every saved window stays readable; a store
     with a full disk only acknowledges nothing (docs/stores.md).
-Trigger: the three disks have no room for another file or folder, and the stores are upgraded. With CONTROL=1 they are
-    restarted as release 1.3.
+Trigger: the three disks have no room for another file or folder, and the stores are upgraded. As in release 1.3, they
+    have no folder `segments`. With CONTROL=1 they are restarted as the previous release.
 Cause: open_data_folder in src/store/disk.cc had to make the folder `segments` before the store could start.
 """
 
@@ -24,7 +24,7 @@ STEPS = 80
 def ask(folder):
     os.chdir(folder)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    old = Laggard(os.environ["LAGGARD_1_3"])
+    old = Laggard(os.environ["LAGGARD_PREVIOUS"])
     stores = Stores(old, start=False)
     for disk in map(stores.folder, range(3)):
         os.mkdir(disk)
@@ -34,10 +34,11 @@ def ask(folder):
     wait_until(stores.level, 20, "three copies")
     stores.laggard = old if CONTROL else Laggard(LAGGARD)
     for index in range(3):
+        stores.stop(index)
+        os.rmdir(f"{stores.folder(index)}/segments")
         with contextlib.suppress(OSError):
             for number in itertools.count():
                 os.mkdir(f"{stores.folder(index)}/other{number}")
-        stores.stop(index)
         stores.start(index)
     saved = wait_until(stores.saved, 15) or 0
     print(stores("runs").stdout)
