@@ -130,7 +130,9 @@ function tails({ run }) {
  * @param {Model} model */
 function whereabouts(model) {
   const { whereabouts, deaths, hang_note, live, state } = model.run;
-  const died = deaths ? [heading(deaths.includes("(status unknown)") ? "Ends" : "Deaths"), element("p", "", deaths)] : [];
+  const died = deaths
+    ? [heading(deaths.includes("(status unknown)") ? "Ends" : "Deaths"), element("p", "", deaths)]
+    : [];
   const sums = `Summed over the ranks, when last noted: ${hang_note}`;
   const hung = hang_note ? [heading("Since the last saved step"), element("p", "", sums)] : [];
   if (whereabouts.length === 0) return [...died, ...hung];

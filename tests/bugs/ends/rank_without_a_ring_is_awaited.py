@@ -21,7 +21,8 @@ def test(lab):
     gaps = [window for window in lab.lines("windows", lab.run) if window["state"] == "gap"]
     if CONTROL:
         return not gaps and not untraced, f"expected no gap; came {gaps}"
-    named = {rank for gap in gaps for some in gap["missing_ranks"] for rank in range(some["first"], some["first"] + some["count"])}
+    named = {rank for gap in gaps for some in gap["missing_ranks"]
+             for rank in range(some["first"], some["first"] + some["count"])}
     status = lab.ask("status").stdout
     return ({gap["reason"] for gap in gaps} == {"no_ring"} and sorted(named) == untraced and "shared memory" in status,
             f"expected gaps for the ranks {untraced}, and their cause in the status; came {gaps} and {status}")

@@ -22,7 +22,8 @@ def test(lab):
 
     lab.cluster(aggregators=["a0"])
     lab.roles_for("h0")
-    lab.launch([("h0", "s:100:60"), ("h1", "s:100:10" if CONTROL else "s:100:10 h:60000:1")], {"LAGGARD_WINDOWS": "steps"})
+    lab.launch([("h0", "s:100:60"), ("h1", "s:100:10" if CONTROL else "s:100:10 h:60000:1")],
+               {"LAGGARD_WINDOWS": "steps"})
     lab.at(3)
     lab.ranks[1].kill()
     lab.ranks[1].wait()
