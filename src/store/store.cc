@@ -82,7 +82,7 @@ void Store::on_message(const net::Address& from, net::Service service, std::stri
   if (message->has_gossip()) on_gossip(from, message->gossip(), /*is_page=*/false);
   if (message->has_page()) on_gossip(from, message->page(), /*is_page=*/true);
   if (message->has_report()) membership_.on_word_of_predecessor(message->report());
-  if (message->has_report_request()) on_report_request(from, message->report_request());
+  if (message->has_report_request()) reporter_.on_request(from, message->report_request());
   if (message->has_health_request()) reporter_.send_health(from);
 }
 
@@ -371,13 +371,6 @@ void Store::add_run(const Replica& replica, Gossip& gossip) const {
   entry.set_standing(ready(&replica)         ? RunEntry::MERGED
                      : replica.is_disputed() ? RunEntry::DISPUTED
                                              : RunEntry::MERGING);
-}
-
-// While saving is slow, a job of release 1.3 or earlier asks for all runs twice a second, and reads
-// only the problem. Of those who ask for all runs, only such a job asks about its own run too.
-void Store::on_report_request(const net::Address& from, const ReportRequest& request) {
-  if (!request.has_listing() && watches_.has_asked(from)) return reporter_.send_health(from);
-  reporter_.on_request(from, request);
 }
 
 Report Store::health() const {

@@ -66,7 +66,6 @@ class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Own
   void on_read(const net::Address& from, Read read);
   void on_data(const net::Address& from, Data& data);
   void on_gossip(const net::Address& from, const Gossip& gossip, bool is_page);
-  void on_report_request(const net::Address& from, const ReportRequest& request);
 
   void send_status(const net::Address& to, const std::string& run, uint64_t serial);
   void send_data(const net::Address& to, uint64_t id, Data data);

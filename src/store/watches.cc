@@ -18,9 +18,7 @@ bool Watches::renew(const std::string& run, const net::Address& client, uint64_t
   if (!holds(swept_at_)) {
     swept_at_ = io_.now();
     std::erase_if(watches_, [this](const auto& entry) { return !holds(entry.second.asked_at); });
-    std::erase_if(clients_, [this](const auto& entry) { return !holds(entry.second); });
   }
-  clients_[client] = io_.now();
   if (watches_.size() >= kMostWatches && !watches_.contains({run, client})) return false;
   watches_[{run, client}] = {serial, awaits_change, io_.now()};
   return true;

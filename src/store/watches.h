@@ -28,7 +28,6 @@ class Watches {
              bool awaits_change);
   // Then it waits for something, such as a vote that only a leader can settle.
   bool keeps_asking(const std::string& run, const net::Address& client) const;
-  bool has_asked(const net::Address& client) const { return clients_.contains(client); }
   void visit(const std::string& run, const Visit& visit) const;
   void visit_all(const Visit& visit) const;
 
@@ -37,7 +36,6 @@ class Watches {
 
   net::Io& io_;
   std::map<std::pair<std::string, net::Address>, Watch> watches_;  // By run and client.
-  std::map<net::Address, net::Time> clients_;                      // When each last asked.
   net::Time swept_at_{};
 };
 
