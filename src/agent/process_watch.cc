@@ -184,6 +184,7 @@ void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool le
   wire::Observation& observation = *batch.mutable_observation();
   observation.set_group(std::string(status.group));
   observation.set_executable(std::string(status.executable));
+  observation.set_origin(status.origin);
   observation.set_threads(counts_ ? counts_->busy_threads() : 0);
   observation.set_cores(counts_ ? counts_->scarce_cores() : 0);
   for (const wire::Observation::Interval& interval : intervals_) {

@@ -8,6 +8,7 @@
 #include "model/text.h"
 #include "query/describe.h"
 #include "query/endings.h"
+#include "query/origins.h"
 #include "query/whereabouts.h"
 #include "store/client.h"
 
@@ -112,6 +113,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
          fmt::format("{}: {} ({})", printable(group.name),
                      count_text(count_of(group.ranks), "rank"), to_text(group.ranks)));
   }
+  if (const std::string how = query::joining_text(trace.origins()); !how.empty())
+    line("Joined", how);
   line("Steps", steps_text(trace));
   if (trace.block_count() > 0) {
     line("Cut by", query::cuts_text(trace));

@@ -4,6 +4,7 @@
 
 #include "format/file_log.h"
 #include "model/error.h"
+#include "query/origins.h"
 #include "store/client.h"
 
 namespace laggard::cli {
@@ -47,6 +48,8 @@ query::Trace TraceFlags::open(std::shared_ptr<format::LogSource> source) const {
     fmt::print(stderr, "laggard: warning: {}\n", flaw);
     found_damage = true;
   }
+  if (const std::string odd = query::odd_ranks_text(trace.origins()); !odd.empty())
+    fmt::print(stderr, "laggard: {}\n", odd);
   return trace;
 }
 

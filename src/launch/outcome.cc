@@ -328,16 +328,6 @@ void write_interim_trace_of(const wire::Launch& launch, const fs::path& secret_f
   TraceWriter(launch, secret_file).write_interim();
 }
 
-fs::path set_trace_aside(const wire::Launch& launch) {
-  const fs::path trace = launch.assignment().outcome().trace();
-  if (!format::has_appeared(trace) || !store::is_trace_of(trace, launch.run(), launch.identity()))
-    return {};
-  fs::path moved = take_name(trace.string() + ".mixed",
-                             [&](const fs::path& path) { return format::give_name(trace, path); });
-  fs::remove(trace);
-  return moved;
-}
-
 wire::Outcome write_whole_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   if (const KeptRows rows(own_rows_folders_of(launch));
       rows.rings() == 0 || !rows.has_ends_of({0, rows.ranks()})) {

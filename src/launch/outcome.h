@@ -19,9 +19,6 @@ wire::Outcome write_whole_trace_of(const wire::Launch& launch,
 std::string how_to_complete(const wire::Launch& launch, const std::filesystem::path& out,
                             bool with_agents_rows = false);
 
-// As Platform::set_aside. Returns the new name, or none if there is no file. Throws if it fails.
-std::filesystem::path set_trace_aside(const wire::Launch& launch);
-
 // As Platform::write_interim_trace. Throws if it fails.
 void write_interim_trace_of(const wire::Launch& launch, const std::filesystem::path& secret_file);
 bool is_interim_trace(const wire::Launch& launch, const std::filesystem::path& trace);

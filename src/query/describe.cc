@@ -6,6 +6,7 @@
 #include "model/sequences.h"
 #include "model/text.h"
 #include "query/endings.h"
+#include "query/origins.h"
 #include "query/whereabouts.h"
 
 namespace laggard::query {
@@ -195,6 +196,7 @@ Json describe_trace(const Trace& trace) {
       {"hang_note", describe_tails(trace, trace.hang_note())},
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
+      {"origins", describe_origins(trace.origins())},
       {"rests_on_calendars", trace.rests_on_calendars()},
       {"clock_error_ms", trace.clock_error_ms() == kUnknownClockError
                              ? Json()

@@ -173,6 +173,7 @@ void Trace::take(const format::RecordHead& head) {
     require(!exhausted_, head);
     rests_on_calendars_ |= manifest.ledger().has_footing() && manifest.block().tick_us() != 0;
     clock_error_ms_ = std::max(clock_error_ms_, manifest.ledger().clock_error_ms());
+    if (origins_.kinds().empty()) origins_ = manifest.block().origins();
     take_block(head, manifest, records_lost);
   } else {
     require(manifest.has_end() || manifest.has_exhausted(), head);

@@ -143,6 +143,7 @@ class Trace {
   bool exhausted() const { return exhausted_; }
   // Whether some ranks' ticks were cut by their hosts' calendars, and not by the run's clock.
   bool rests_on_calendars() const { return rests_on_calendars_; }
+  const format::Origins& origins() const { return origins_; }
   // Zero unless hosts' readings of that clock were unusually far apart. See model/schedule.h.
   uint32_t clock_error_ms() const { return clock_error_ms_; }
   // One sentence for each flaw found outside the blocks' bodies.
@@ -250,6 +251,7 @@ class Trace {
   int64_t ended_after_ns_ = 0;
   bool exhausted_ = false;
   bool rests_on_calendars_ = false;
+  format::Origins origins_;
   uint32_t clock_error_ms_ = 0;
   std::vector<Region> regions_;
   std::map<std::string, size_t, std::less<>> columns_;  // By name.

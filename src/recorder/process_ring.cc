@@ -86,6 +86,7 @@ class ProcessRing final : public Ring {
     status.pid = pid_;
     status.executable = names_.executable();
     status.group = names_.group();
+    status.origin = ring_->origin;
     // Rows that were handed in say nothing of where a process is, or of when it last made a call.
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (!hands_in && !pieces_.finished()) locate(status);

@@ -65,6 +65,7 @@ struct RingStatus {
   int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
   std::string_view executable{};  // Its name, after a digest of its file and a slash.
   std::string_view group{};
+  uint64_t origin = 0;       // See model/origin.h.
   int32_t open_region = -1;  // The innermost, as a place in `regions`.
   int64_t open_for_ns = 0;   // Since the last call, up to now or to when it was last seen alive.
   Pace pace{};

@@ -121,6 +121,7 @@ void Sealer::add(Ring& ring) {
   const auto [table, is_new] = table_places_.emplace(status.regions, head_.tables_size());
   if (is_new) head_.add_tables(table->first);
   process.set_table(table->second);
+  process.set_origin(status.origin);
   process.set_executable(std::string(status.executable));
   process.set_unreadable(static_cast<uint32_t>(status.unreadable));
   process.set_capacity_rows(status.capacity_rows);

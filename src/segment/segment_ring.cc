@@ -42,6 +42,7 @@ RingStatus SegmentRing::status() {
   status.patient = process_.patient();
   status.regions = table_;
   status.opened_unix_ns = life.incarnation();
+  status.origin = process_.origin();
   status.executable = process_.executable();
   status.group = life.group();
   if (life.has_region()) status.open_region = static_cast<int32_t>(life.region());

@@ -9,7 +9,6 @@
 
 #include "launch/protocol/coordinator.h"
 #include "launch/protocol/host_node.h"
-#include "launch/protocol/turns.h"
 #include "sim/world.h"
 
 namespace laggard::sim {
@@ -26,7 +25,6 @@ struct Rank {
   uint32_t number;
   Time began_at;  // By its host's clock, like the next.
   Time ends_at;
-  std::string command = {};
 };
 
 struct Folder {
@@ -63,14 +61,7 @@ struct BareHost final : launch::Platform {
       set.set_is_of_world(folder.is_of_world);
       set.set_name(folder.name);
       set.set_master(folder.master);
-      for (const Rank& rank : folder.ranks) {
-        launch::add_rank(*set.mutable_span(), rank.number);
-        wire::Command command;
-        command.set_digest(rank.command);
-        command.set_rings(1);
-        launch::add_rank(*command.mutable_span(), rank.number);
-        if (!rank.command.empty()) launch::add_command(*set.mutable_commands(), command);
-      }
+      for (const Rank& rank : folder.ranks) launch::add_rank(*set.mutable_span(), rank.number);
       if (folder.worker_started_at) {
         set.set_name("torch-job");
         set.set_worker_started_ns(folder.worker_started_at->count());
@@ -103,11 +94,6 @@ struct BareHost final : launch::Platform {
   void rescue(const wire::Launch& launch, uint32_t, std::function<void()> done) override {
     machine->offload([this, launch] { rescued.push_back(launch.identity()); }, std::move(done));
   }
-  void set_aside(const wire::Launch& launch,
-                 const std::function<void(const std::string&)>& done) override {
-    machine->offload([this, number = launch.number()] { aside.insert(number); },
-                     [done] { done(""); });
-  }
   void tidy(const wire::Launch&, std::optional<uint32_t>) override {}
   void say(const std::string&) override {}
   std::string complaint() override { return {}; }
@@ -120,7 +106,6 @@ struct BareHost final : launch::Platform {
   std::vector<Folder> folders;
   std::vector<std::string> rescued;
   std::set<uint32_t> kept;
-  std::set<uint32_t> aside;
   wire::Memory memory;
 };
 
@@ -227,33 +212,28 @@ class Script {
     }
     std::multiset<std::set<uint32_t>> whole;
     for (const auto& [number, launches] : all) {
-      if (launches.size() == size && !head_.aside.contains(number))
-        whole.emplace(launches.begin(), launches.end());
+      if (launches.size() == size) whole.emplace(launches.begin(), launches.end());
     }
     return whole;
   }
 
-  // Each task of one launcher runs its commands in turn, without MPI, and skips the empty ones.
-  void run_turns(const std::vector<std::vector<std::string>>& commands, uint32_t ranks_on_a_host) {
-    for (uint32_t rank = 0; rank < commands.size(); ++rank) {
+  // Each task of one launcher runs some programs in turn, without MPI.
+  void run_turns(uint32_t size, uint32_t turns, uint32_t ranks_on_a_host) {
+    for (uint32_t rank = 0; rank < size; ++rank) {
       BareHost& host = hosts[rank / ranks_on_a_host];
       Time delay = 3s;
-      for (uint32_t turn = 0, folder = 0; turn < commands[rank].size(); ++turn) {
-        if (commands[rank][turn].empty()) continue;
+      for (uint32_t turn = 0; turn < turns; ++turn) {
         const Time length = world.random.between(9s, 11s);
         world.after(delay + world.random.between(0s, 200ms), [=, &host] {
-          if (folder == host.folders.size())
-            host.folders.push_back(
-                {.size = static_cast<uint32_t>(commands.size()), .ranks = {}, .name = "step"});
+          if (turn == host.folders.size())
+            host.folders.push_back({.size = size, .ranks = {}, .name = "step"});
           const Time now = host.machine->now();
-          host.folders[folder].ranks.push_back(
-              {turn + 1, rank, now, now + length - 200ms, commands[rank][turn]});
+          host.folders[turn].ranks.push_back({turn + 1, rank, now, now + length - 200ms});
         });
         delay += length;
-        ++folder;
       }
     }
-    wait(12s * commands[0].size() + 10s);
+    wait(12s * turns + 10s);
   }
 
   size_t hosts_alive() const {
@@ -449,40 +429,11 @@ TEST_P(Coordinator, PartsNamesakesByTheirMastersOrElseRefusesThem) {
   }
 }
 
-TEST_P(Coordinator, LeavesNoTraceWithARankThatIsATurnAhead) {
+TEST_P(Coordinator, TracesEachTurnOfOneLaunchersTasks) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 28; ++seed) {
-    SCOPED_TRACE(seed);
     Script script(seed, GetParam());
-    Random& random = script.world.random;
-    const uint32_t ranks_on_a_host = 1 << random.below(3), turns = random.between(2, 5);
-    const uint32_t size = ranks_on_a_host * random.between(ranks_on_a_host == 4 ? 1 : 3, 4);
-    const uint32_t failed = random.below(turns - 1);
-    std::vector<std::string> cases = {"a", "b", "c", "d", "e"};
-    cases.resize(turns);
-    std::vector commands(size, cases);
-    commands[random.below(size)][failed] = "";
-    script.run_turns(commands, ranks_on_a_host);
-    const auto whole = script.whole_traces_at_the_end(size);
-    for (const std::set<uint32_t>& launches : whole) EXPECT_EQ(launches.size(), 1U);
-    EXPECT_EQ(whole.size(), failed);
-  }
-}
-
-TEST_P(Coordinator, TracesEachTurnOfRanksWithCommandsOfTheirOwn) {
-  spdlog::set_level(spdlog::level::off);
-  using Turns = std::vector<std::string>;
-  const std::vector<std::pair<Turns, Turns>> cases = {
-      {{"x", "x", "x"}, {"a", "b", "c"}}, {{"b", "b", "c"}, {"a", "b", "c"}},
-      {{"b", "a", "b"}, {"a", "b", "a"}}, {{"x", "y", "z"}, {"a", "b", "c"}},
-      {{"b", "c", "d"}, {"a", "b", "c"}}, {{"x", "a", "a"}, {"a", "a", "a"}},
-      {{"a", "a", "b"}, {"a", "b", "c"}}};
-  for (uint64_t seed = 0; seed < 28; ++seed) {
-    Script script(seed, GetParam());
-    const auto& [odd, usual] = cases[seed % cases.size()];
-    std::vector commands(4, usual);
-    commands[script.world.random.below(4)] = odd;
-    script.run_turns(commands, 1 << script.world.random.below(3));
+    script.run_turns(4, 3, 1 << script.world.random.below(3));
     EXPECT_EQ(script.whole_traces_at_the_end(4), (std::multiset<std::set<uint32_t>>{{1}, {2}, {3}}))
         << "seed " << seed;
   }

@@ -10,6 +10,7 @@
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "query/endings.h"
+#include "query/origins.h"
 #include "query/whereabouts.h"
 
 namespace laggard::analysis {
@@ -291,6 +292,8 @@ std::vector<std::string> caveats(const Report& report) {
     found.push_back(fmt::format(
         "Some processes marked {} as a wait and others as work. It counts as work on all.",
         names_text(trace, disputed)));
+  if (std::string odd = query::odd_ranks_text(trace.origins()); !odd.empty())
+    found.push_back(std::move(odd));
   note_missing_names(report, found);
   return found;
 }

@@ -237,7 +237,6 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
         set.seen.set_alive_ns(std::max(set.seen.alive_ns(), alive_ns));
       }
       if (status.state == ProcessState::kRunning) break;
-      if (broke_off(status.state)) set.seen.set_has_deaths(true);
     }
     set.seen.set_running(!set.running.empty());
     if (set.seen.awaits_master_addresses()) look_up_master(set.seen);
@@ -270,7 +269,6 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   add_rank(*seen.mutable_span(), status.rank);
-  read_command(set.folder, status.rank, seen);
   set.witnessed.push_back(set.running.emplace_back(Running{std::move(ring), opened_at}).ring);
   read_master(set.folder, net::split_address(loop_.listening_address()).host, seen);
   seen.set_awaits_master_addresses(!seen.master().empty());
@@ -282,8 +280,11 @@ void HostPlatform::look_up_master(wire::RingSet& set) {
   set.set_awaits_master_addresses(false);
   set.clear_master_addresses();
   const std::string own = net::split_address(loop_.listening_address()).host;
-  for (const std::string& address : *addresses)
+  const std::vector<std::string> all_own = ip_addresses();
+  for (const std::string& address : *addresses) {
     set.add_master_addresses(means_own_host(address) ? own : address);
+    if (std::ranges::count(all_own, address) > 0) set.set_master_host(own);
+  }
 }
 
 void HostPlatform::close_ring_set(uint32_t ring_set) {
@@ -413,16 +414,6 @@ void HostPlatform::write_interim_trace(const wire::Launch& launch,
                   if (!failure.empty())
                     launch::say("{}. {}", failure, how_to_complete(launch, launch.out()));
                   done();
-                });
-}
-
-void HostPlatform::set_aside(const wire::Launch& launch,
-                             const std::function<void(const std::string&)>& done) {
-  const auto moved = std::make_shared<fs::path>();
-  in_background([=] { *moved = set_trace_aside(launch); },
-                [=](const std::string& failure) {
-                  if (!failure.empty()) return done("Its file could not be renamed: " + failure);
-                  done(moved->empty() ? "" : "Its file is now " + moved->string());
                 });
 }
 

@@ -64,8 +64,6 @@ class HostPlatform final : public Platform, private net::Node {
   void write_whole_trace(const wire::Launch& launch,
                          std::function<void(std::optional<wire::Outcome>)> done) override;
   void write_interim_trace(const wire::Launch& launch, const std::function<void()>& done) override;
-  void set_aside(const wire::Launch& launch,
-                 const std::function<void(const std::string&)>& done) override;
   void rescue(const wire::Launch& launch, uint32_t ring_set, std::function<void()> done) override;
   void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
   void say(const std::string& text) override;

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "launch/protocol/assignment.h"
-#include "launch/protocol/turns.h"
 #include "launch/site/interface.h"
 #include "model/sequences.h"
 #include "paths/layout.h"
@@ -80,18 +79,6 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
   set.set_has_twins(!text_of(kTwinsName).empty());
   set.set_parent(text_of(kOtherParentsName).empty() ? text_of(kParentName) : "");
   set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");
-}
-
-// Only a rank whose command is not the first's has a link of its own.
-void read_command(const fs::path& folder, uint32_t rank, wire::RingSet& set) {
-  if (set.is_of_world() || set.name().empty()) return set.clear_commands();
-  std::error_code absent;
-  wire::Command command;
-  command.set_digest(fs::read_symlink(folder / fmt::format("{}.{}", kCommandName, rank), absent));
-  if (absent) command.set_digest(fs::read_symlink(folder / kCommandName, absent));
-  command.set_rings(1);
-  add_rank(*command.mutable_span(), rank);
-  if (!absent) add_command(*set.mutable_commands(), command);
 }
 
 uint32_t earlier_namesakes(const fs::path& folder) {

@@ -12,8 +12,6 @@ namespace laggard::launch {
 
 // What its processes have left there for the coordinator.
 void read_signs(const std::filesystem::path& folder, wire::RingSet& set);
-// Adds that rank to the set's `commands`.
-void read_command(const std::filesystem::path& folder, uint32_t rank, wire::RingSet& set);
 // How many earlier launches on this host differ from the folder's in nothing that a launcher tells.
 uint32_t earlier_namesakes(const std::filesystem::path& folder);
 // Reads the set's `master`. Other hosts know this one by `ip_address`.

@@ -239,7 +239,6 @@ void Coordinator::on_tick() {
     has_news_ = !place_strays();
     has_news_ |= !find_mixed_launches();
   }
-  if (application_ended_at_ && all_rings_are_known()) find_shifted_launches();
   assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
   // A host that has died tells of no launch, and is missed only if it is asked.
@@ -304,7 +303,6 @@ void Coordinator::tend(uint32_t number) {
                       .processes = wire::NONE,
                       .terminated_at = terminated_at_,
                       .may_be_killed = may_be_killed});
-  if (launch.shift == Launch::Shift::kFound && supervisor.finished()) set_aside(number);
   if (launch.takes_rings() && has_heard_all_hosts()) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
@@ -410,7 +408,6 @@ void Coordinator::advance() {
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
     if (supervisor ? !supervisor->finished() : is_traceable(number)) return;
-    if (launches_[number - 1].shift == Launch::Shift::kSettingAside) return;
   }
   over_ = true;
   call_roll();
@@ -508,10 +505,6 @@ std::vector<wire::Launch> Coordinator::launches() const {
     if (assigned.back().out().empty() && assigned.back().assignment().has_outcome()) {
       if (const std::string trace = rescued_trace_of(launch); !trace.empty())
         assigned.back().mutable_assignment()->mutable_outcome()->set_trace(trace);
-    }
-    if (launch.shift == Launch::Shift::kSetAside) {  // Neither a file nor a run is announced.
-      assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
-      assigned.back().set_lasting_stores(false);
     }
   }
   return assigned;

@@ -119,8 +119,6 @@ class Coordinator final : public net::Node {
     wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
     bool may_be_mixed = false;
-    // Some ranks were a turn ahead, as in turns.h, so its trace is set aside.
-    enum class Shift { kNone, kDoubted, kFound, kSettingAside, kSetAside } shift = Shift::kNone;
     bool found_no_ports_to_spare = false;
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
@@ -210,8 +208,6 @@ class Coordinator final : public net::Node {
   bool may_be_of_next_round(const Launch& launch, const Stray& stray) const;
   bool has_gone_on_to(const Launch& launch, const Stray& stray) const;
   bool may_take(const Launch& launch, const Stray& stray) const;
-  void find_shifted_launches();
-  void set_aside(uint32_t number);
   static bool may_have_changed_hosts(const Launch& one, const Launch& other);
   bool is_named(const wire::RingSet& set) const;
   Verdict judge(const Launch& first, const Launch& second) const;

@@ -8,7 +8,6 @@
 #include "format/record.h"
 #include "launch/protocol/coordinator.h"
 #include "launch/protocol/evidence.h"
-#include "launch/protocol/turns.h"
 #include "model/limits.h"
 
 namespace laggard::launch {
@@ -49,11 +48,6 @@ void Coordinator::count_rings(const std::string& name) {
     if (std::ranges::any_of(member.sets, &wire::RingSet::is_of_world))
       launch.set.set_is_of_world(true);
     launch.set.set_rings(launch.set.rings() + rings - std::exchange(member.rings, rings));
-    launch.set.clear_commands();
-    for (const auto& [crew, each] : launch.members) {
-      for (const wire::RingSet& set : each.sets)
-        add_commands(*launch.set.mutable_commands(), set.commands());
-    }
     launch.grew_at = io_.now();
     if (launch.supervisor && launch.set.rings() == launch.set.ranks()) call_roll();  // It is whole.
   }
@@ -174,59 +168,6 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   if (set.is_of_world() && !launch.set.is_of_world()) return false;
   const Span span = span_of(launch);
   return is_named(set) || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear);
-}
-
-// Only the end of the application tells. A rank that is a turn ahead leaves the last turn short,
-// and one whose commands merely come a turn early, as with a double share in a sweep, does not.
-void Coordinator::find_shifted_launches() {
-  std::map<Kind, std::vector<Launch*>> by_name;
-  for (Launch& launch : launches_) {
-    const wire::RingSet& set = launch.set;
-    if (is_named(set) && !set.commands().empty() && !set.has_worker_started_ns())
-      by_name[kind_of(set)].push_back(&launch);
-  }
-  const auto is_short = [](const Launch* turn) { return turn->set.rings() < turn->set.ranks(); };
-  const auto was_stopped = [&](const Launch* turn) {
-    return runs(*turn) || std::ranges::any_of(turn->members, [](const auto& entry) {
-             return std::ranges::any_of(entry.second.sets, &wire::RingSet::has_deaths);
-           });
-  };
-  for (const auto& [kind, turns] : by_name) {
-    auto turn = std::adjacent_find(turns.begin(), turns.end(), [&](Launch* one, Launch* next) {
-      const Lead lead = lead_of_odd_ranks(one->set.commands(), next->set.commands());
-      return lead == Lead::kShown || (lead == Lead::kOthersFollowed && is_short(next));
-    });
-    if (turn == turns.end() || (*turn)->shift != Launch::Shift::kNone) continue;
-    if (std::any_of(turns.end() - 2, turns.end(), was_stopped)) {
-      (*turn)->shift = Launch::Shift::kDoubted;
-      platform_.say(fmt::format(
-          "from launch {} on, some ranks ran the command that the others ran next. If those ranks "
-          "had failed before they recorded, these launches' traces are mixed",
-          std::ranges::find(launches_, *turn, [](Launch& one) { return &one; }) -
-              launches_.begin() + 1));
-    } else if (is_short(turns.back()) && turns.back()->set.commands_size() == 1) {
-      for (; turn != turns.end(); ++turn) {
-        if ((*turn)->set.commands_size() > 1) (*turn)->shift = Launch::Shift::kFound;
-      }
-    }
-  }
-}
-
-// Its rings have been read and freed by then, so the file is the only copy of their rows.
-void Coordinator::set_aside(uint32_t number) {
-  Launch& launch = launches_[number - 1];
-  launch.shift = Launch::Shift::kSettingAside;
-  platform_.set_aside(launch.supervisor->launch(), [this, number](const std::string& where) {
-    launches_[number - 1].shift = Launch::Shift::kSetAside;
-    const wire::Launch& mixed = launches_[number - 1].supervisor->launch();
-    if (mixed.lasting_stores())
-      platform_.say(fmt::format("the run {} on the stores is mixed; remove it", mixed.run()));
-    platform_.say(fmt::format(
-        "launch {} has no trace, because some of its ranks ran the next launch's command, as after "
-        "a failure before they recorded; do not trust anything saved of it. To tell the launches "
-        "apart, give each a LAGGARD_LAUNCH_NAME of its own. {}",
-        number, where));
-  });
 }
 
 // Its host was silent while later launches got their numbers.

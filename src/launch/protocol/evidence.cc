@@ -48,6 +48,10 @@ std::string Masters::host_called(const std::string& alias) const {
 
 void Masters::hear(const wire::RingSet& set) {
   if (set.master().empty()) return;
+  if (!set.master_host().empty()) {
+    std::string& host = claimed_.emplace(set.master(), set.master_host()).first->second;
+    if (host != set.master_host()) host = std::string(kSeveralHosts);
+  }
   std::optional<std::vector<std::string>>& addresses = heard_[set.master()];
   if (!addresses && set.awaits_master_addresses() && set.master_addresses().empty()) return;
   if (!addresses) addresses.emplace();
@@ -76,6 +80,11 @@ std::optional<std::string> Masters::host_of(const std::string& master) const {
   if (const auto heard = heard_.find(master); hosts.empty() && heard != heard_.end()) {
     if (!heard->second) return std::nullopt;
     hosts = hosts_at(*heard->second);
+  }
+  if (const auto claimed = claimed_.find(master);
+      hosts.empty() && claimed != claimed_.end() && claimed->second != kSeveralHosts) {
+    const std::string host = host_called(claimed->second);
+    return host.empty() ? claimed->second : host;
   }
   return hosts.size() == 1 ? *hosts.begin() : "";
 }

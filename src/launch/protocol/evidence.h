@@ -18,6 +18,9 @@ bool share_a_rank(const wire::RingSet& one, const wire::RingSet& other);
 // One's processes had all ended before the launcher began to start the other's.
 bool follow_each_other(const wire::RingSet& one, const wire::RingSet& other);
 
+// As a ring set's `master_host`, if several hosts each take the master for themselves.
+inline constexpr char kSeveralHosts[] = "several";
+
 // Which of the job's hosts is the master of a ring set. A host can have unrelated names and
 // addresses, and each process may use another.
 class Masters {
@@ -46,6 +49,8 @@ class Masters {
   std::map<std::string, std::string> hosts_;  // By alias. Empty for one that several hosts have.
   // The addresses of each master, as its ranks' hosts have them. Absent while they are awaited.
   std::map<std::string, std::optional<std::vector<std::string>>> heard_;
+  // The `master_host` of each. A coordinator that has restarted knows few addresses otherwise.
+  std::map<std::string, std::string> claimed_;
 };
 
 bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other,

@@ -12,7 +12,6 @@
 #include "launch/protocol/layout.h"
 #include "launch/protocol/seats.h"
 #include "launch/protocol/timing.h"
-#include "launch/protocol/turns.h"
 #include "model/sequences.h"
 
 namespace laggard::launch {
@@ -53,7 +52,6 @@ void join(Part& part, const Part& later) {
   set.set_rings(set.rings() + later.set.rings());
   set.set_grew_ns(std::max(set.grew_ns(), later.set.grew_ns()));
   set.set_alive_ns(std::max(set.alive_ns(), later.set.alive_ns()));
-  set.set_has_deaths(set.has_deaths() || later.set.has_deaths());
   set.set_has_twins(set.has_twins() || later.set.has_twins());
   if (const wire::RankSpan& span = later.set.span(); span.count() > 0) {
     for (const uint32_t rank : {span.first(), span.first() + span.count() - 1})
@@ -64,10 +62,13 @@ void join(Part& part, const Part& later) {
     *set.mutable_master_addresses() = later.set.master_addresses();
     if (later.set.awaits_master_addresses()) set.set_awaits_master_addresses(true);
   }
+  if (set.master() == later.set.master() && !later.set.master_host().empty()) {
+    const bool agree = set.master_host().empty() || set.master_host() == later.set.master_host();
+    set.set_master_host(agree ? later.set.master_host() : kSeveralHosts);
+  }
   if (set.rescued_trace().empty()) set.set_rescued_trace(later.set.rescued_trace());
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
-  add_commands(*set.mutable_commands(), later.set.commands());
   if (set.program() != later.set.program()) set.clear_program();
 }
 

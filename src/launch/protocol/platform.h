@@ -56,12 +56,6 @@ class Platform {
                                    const std::function<void()>& done) {
     done();
   }
-  // Gives the outcome's trace a name that nobody takes for a trace's. `done` gets a sentence on
-  // that.
-  virtual void set_aside(const wire::Launch& /*launch*/,
-                         const std::function<void(const std::string&)>& done) {
-    done("");
-  }
   // For a launch that never got roles: keeps the rows, and writes the trace if they are the last.
   virtual void rescue(const wire::Launch& launch, uint32_t ring_set,
                       std::function<void()> done) = 0;

@@ -28,14 +28,20 @@ struct Dialect {
 };
 
 // Two launchers cannot share a static port, nor a range, of which mpirun takes all. So ours takes
-// any.
-constexpr std::array kPortSettings = {"oob_tcp_static_ipv4_ports", "oob_tcp_static_ipv6_ports",
-                                      "oob_tcp_dynamic_ipv4_ports", "oob_tcp_dynamic_ipv6_ports"};
+// any. The names of these settings begin with "oob_tcp_", and since PRRTE 4 with "prte_".
+constexpr std::array kPortSettings = {"static_ipv4_ports", "static_ipv6_ports",
+                                      "dynamic_ipv4_ports", "dynamic_ipv6_ports"};
 
-Dialect open_mpi(const Arguments& recovery) {
+bool is_port_setting(std::string_view name) {
+  return std::ranges::any_of(kPortSettings, [&](const char* of) { return name.ends_with(of); });
+}
+
+Dialect open_mpi(const Arguments& recovery, const Arguments& prefixes) {
   Arguments once_a_host = join({"--map-by", "ppr:1:node", "--bind-to", "none"}, recovery);
-  for (const char* setting : kPortSettings)
-    once_a_host = join(once_a_host, {"--mca", setting, "-1"});
+  for (const std::string& prefix : prefixes) {
+    for (const char* setting : kPortSettings)
+      once_a_host = join(once_a_host, {"--mca", prefix + setting, "-1"});
+  }
   return {.syntax = open_mpi_syntax(),
           .naming_hosts = {"H", "default-hostfile", "host", "hostfile", "machinefile"},
           .reaching_hosts = {"allow-run-as-root", "gmca", "launch-agent", "mca", "nolocal",
@@ -49,11 +55,12 @@ Dialect hydra() {
                    "bind-to binding bootstrap bootstrap-exec bootstrap-exec-args configfile demux "
                    "envlist errfile-pattern f genvexcl genvlist gpus-per-proc gtool gtoolfile "
                    "gwdir host hostfile hostlist hosts hosts-group iface launcher launcher-exec "
-                   "localhost machine machinefile map-by membind nameserver order-nodes "
-                   "outfile-pattern path prepend-pattern rmk topolib usize wdir",
+                   "localhost machine machinefile machinelist machines map-by membind nameserver "
+                   "order-nodes outfile-pattern path prepend-pattern rmk topolib usize wdir",
                    ' '),
                .with_two_values = {"env", "genv"}},
-          .naming_hosts = {"f", "host", "hostfile", "hostlist", "hosts", "machine", "machinefile"},
+          .naming_hosts = {"f", "host", "hostfile", "hostlist", "hosts", "machine", "machinefile",
+                           "machinelist", "machines"},
           .reaching_hosts = {"bootstrap", "bootstrap-exec", "iface", "launcher", "launcher-exec",
                              "localhost", "rmk"},
           .once_a_host = {"-ppn", "1", "-disable-auto-cleanup"}};
@@ -75,8 +82,9 @@ Dialect pals() {
 Dialect dialect_of(Launcher launcher) {
   if (launcher == Launcher::kHydra) return hydra();
   if (launcher == Launcher::kPals) return pals();
-  if (launcher == Launcher::kPrte) return open_mpi({"--runtime-options", "recoverable"});
-  return open_mpi({"--enable-recovery"});
+  if (launcher == Launcher::kPrte)
+    return open_mpi({"--runtime-options", "recoverable"}, {"oob_tcp_", "prte_"});
+  return open_mpi({"--enable-recovery"}, {"oob_tcp_"});
 }
 
 // Whether its host file is a pipe or a descriptor, which only one process can read.
@@ -278,7 +286,7 @@ HostLauncher second_mpirun(Launcher launcher, const Arguments& command, bool job
     if (is_open_mpi && option.is_one_of({"am", "tune"}) && !settings_in_files(option))
       words = join(words, option.words);
     if (option.is_one_of({"gmca", "mca", "prtemca"}) &&
-        (std::ranges::count(kPortSettings, option.value) > 0 || places_ranks(option.value)))
+        (is_port_setting(option.value) || places_ranks(option.value)))
       continue;
     if ((names_hosts(option) && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(std::move(words), option.words);

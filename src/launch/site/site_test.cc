@@ -78,6 +78,21 @@ TEST(Site, ReadsALaunchersVersionHoweverLong) {
   EXPECT_EQ(output_of({"head", "-c", "100000", "/dev/zero"}).size(), 100'000U);
 }
 
+TEST(Site, KnowsEveryOptionThatNamesHydrasHosts) {
+  for (const std::string option : {"-machines", "-machinelist", "-hostlist"}) {
+    EXPECT_THAT(each_host(Launcher::kHydra, "mpiexec " + option + " a,b -n 2 ./app"),
+                testing::StartsWith("mpiexec " + option + " a,b -ppn 1"));
+  }
+}
+
+TEST(Site, LeavesPrrtesPortsToTheJobUnderTheirOldAndNewNames) {
+  for (const std::string name : {"oob_tcp_static_ipv4_ports", "prte_static_ipv4_ports"}) {
+    EXPECT_THAT(each_host(Launcher::kPrte, "prterun --prtemca " + name + " 50123 -H a ./app"),
+                testing::AllOf(testing::Not(testing::HasSubstr("50123")),
+                               testing::HasSubstr(name + " -1")));
+  }
+}
+
 TEST(Site, IgnoresTheProgramsOwnOptions) {
   EXPECT_EQ(each_host(Launcher::kHydra, "mpiexec -n 4 ./app -f input"), "");
   EXPECT_EQ(each_host(Launcher::kOpenMpi, "mpirun -n 4 --oversubscribe ./app -H 3"), "");

@@ -8,7 +8,8 @@ struct HydraLaunch {
   // Where its mpiexec listens, the same for all of its ranks on every host.
   char host[256] = {};
   int port = 0;
-  int proxy = 0;  // The process that has started this host's ranks.
+  int proxy = 0;      // The process that has started this host's ranks.
+  int proxy_id = -1;  // Its number in the launch.
 };
 
 // `pmi_socket` is the descriptor that PMI_FD names. All is zero unless Hydra is at its other end.

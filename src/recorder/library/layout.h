@@ -56,6 +56,8 @@ inline constexpr char kCommandName[] = "command";
 inline constexpr char kOtherCommandsName[] = "other-commands";
 // Under torchrun or Hydra, one has the first process's worker_started_ns.
 inline constexpr char kWorkerName[] = "worker";
+// Under Hydra, one for each proxy has its start. The name ends in the proxy's number.
+inline constexpr char kProxyName[] = "proxy";
 // And one has the host at which the ranks meet: MASTER_ADDR, or that of mpiexec.
 inline constexpr char kMasterName[] = "master";
 inline constexpr uint32_t kMaxLaunches = 10'000;
@@ -244,6 +246,7 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
 
   // For each level, the position after the last piece that was cut at it.
   alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];
+  uint64_t origin;  // See model/origin.h. Set once, and zero before release 1.5.
   alignas(64) OpenPiece open;
 
   void note_status(bool has_failed) { status.store(has_failed ? kFailed : kExitedWell); }

@@ -188,6 +188,10 @@ void name_launch(Options& options) {
   const bool is_hydras = std::string_view(name).starts_with("port") && port == 0;
   const HydraLaunch hydra = is_hydras ? hydra_launch() : HydraLaunch();
   if (is_hydras) options.proxy_started_ns = started_ns(hydra.proxy);
+  if (const auto proxy = is_hydras ? read_proc_stat(hydra.proxy) : std::nullopt) {
+    options.proxy_id = hydra.proxy_id;
+    options.proxy_start_ticks = static_cast<int64_t>(proxy->start_ticks);
+  }
   if (const char* master = port != 0 ? variable("MASTER_ADDR") : hydra.host)
     std::snprintf(options.master, sizeof options.master, "%s", master);
   write(inherit_depth(options.launch, options.rank));

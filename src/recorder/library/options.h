@@ -51,8 +51,11 @@ struct Options {
   bool has_twin = false;          // See kTwinsName.
   int64_t worker_started_ns = 0;  // See kWorkerName.
   int64_t proxy_started_ns = 0;   // Under Hydra, likewise.
-  char master[256] = {};          // See kMasterName.
-  const char* step = nullptr;     // See kStepName.
+  int proxy_id = -1;              // These two for kProxyName.
+  int64_t proxy_start_ticks = 0;
+  uint64_t origin = 0;         // See model/origin.h.
+  char master[256] = {};       // See kMasterName.
+  const char* step = nullptr;  // See kStepName.
 };
 
 // False, with `place` unchanged, if the name is too long.

@@ -61,6 +61,7 @@ Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& 
   ring->shape.opened_unix_ns = clock.unix_ns();
   ring->windows = options.windows;
   ring->is_handle = options.is_handle;
+  ring->origin = options.origin;
   ring->own_sum_steps = options.own_sum_steps;
   ring->step_bytes = options.step_bytes;
   ring->first_step_seconds = options.first_step_seconds;

@@ -1,4 +1,5 @@
 #include "recorder/library/ring_file.h"
+#include "model/origin.h"
 
 #include <fcntl.h>
 #include <pthread.h>
@@ -197,11 +198,25 @@ void leave_signs(const Descriptor& folder, const Options& options) {
     agree_on(folder, kOtherParentsName, "yes");
   char command[16];
   std::snprintf(command, sizeof command, "%08x", digest_of_command());
-  if (agree_on(folder, kCommandName, command) == LAGGARD_OK) return;
-  agree_on(folder, kOtherCommandsName, "yes");
-  char own[sizeof kCommandName + 16];
-  std::snprintf(own, sizeof own, "%s.%" PRIu32, kCommandName, static_cast<uint32_t>(options.rank));
-  if (!is_in_world()) agree_on(folder, own, command);
+  if (agree_on(folder, kCommandName, command) != LAGGARD_OK)
+    agree_on(folder, kOtherCommandsName, "yes");
+}
+
+Origin origin_of(const Options& options) {
+  if (options.launch[0] == '\0' || options.size == 1) return {};
+  if (is_in_world()) return {Joining::kByMpi};
+  return {has_no_name(options) ? Joining::kByTime : Joining::kByName, digest_of_command()};
+}
+
+// A launch of Hydra's has one proxy of each number. So a second one is of a launch that has got
+// the port, and with it the name, of an earlier one.
+bool has_another_proxy(const Descriptor& folder, const Options& options) {
+  if (options.proxy_id < 0) return false;
+  char link[sizeof kProxyName + 16];
+  std::snprintf(link, sizeof link, "%s.%d", kProxyName, options.proxy_id);
+  char started[24];
+  std::snprintf(started, sizeof started, "%" PRId64, options.proxy_start_ticks);
+  return agree_on(folder, link, started) == LAGGARD_TAKEN;
 }
 
 // Empty if there is no such ring, or it has been freed.
@@ -412,7 +427,8 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   if (tells_launches_apart) {  // A folder belongs to the launch whose process came first.
     if (const int result = agree_on(folder, kLaunchName, options.launch); result != LAGGARD_OK)
       return result;
-    if (launch_is_over(folder, options) || holds_earlier_attempt(folder, options))
+    if (launch_is_over(folder, options) || holds_earlier_attempt(folder, options) ||
+        has_another_proxy(folder, options))
       return LAGGARD_TAKEN;
   }
 
@@ -433,6 +449,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
   Options options;
   if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
   note_start_under_hydra(options);
+  options.origin = origin_of(options).packed();
   options.is_handle = is_handle;
   options.tools_regions = tools_regions;
   options.early = early;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "format/manifest.h"
+#include "format/origins.h"
 #include "model/error.h"
 #include "tree/census/count_census.h"
 #include "tree/census/ends.h"
@@ -185,6 +186,9 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
     for (const HeardProcess& process : tile.processes)
       hosts.add(process.host ? *process.host : "", 1);
     *census.mutable_placement() = std::move(hosts.placement);
+    for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes)
+      format::add_origin(*census.mutable_origins(), Origin::unpacked(process.observed().origin()),
+                         rank++);
   }
   return census;
 }
@@ -212,6 +216,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     if (part.has_first_start_ns()) add_start(joined, part.first_start_ns());
     if (part.some_lack_clock()) joined.set_some_lack_clock(true);
     if (part.some_gone()) joined.set_some_gone(true);
+    if (part.has_origins()) format::join_origins(*joined.mutable_origins(), part.origins());
     const format::Placement& more = part.placement();
     for (int i = 0; i < more.hosts_size(); ++i) {
       if (i >= more.counts_size() || more.hosts(i) >= static_cast<uint32_t>(more.names_size()))

@@ -161,6 +161,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
     std::string packed = format::compress_placement(census.placement());
     if (!ledger.placement_saved() || affords(packed)) {
       block.set_placement(std::move(packed));
+      if (!census.origins().kinds().empty()) *block.mutable_origins() = census.origins();
       ledger.set_placement_lacks_copy(!ledger.placement_saved());
     }
   }

@@ -1,15 +1,12 @@
 #!/usr/bin/python3
-"""A rank whose first case fails before it records is a turn ahead, so the job's launches mix two cases each. A file of
-such a launch is renamed to T.lag.mixed. On long-lived stores it stays an ended run that every reader takes for right.
+"""A rank whose first case fails before it records is a turn ahead, so the job's launches mix two cases each. On
+long-lived stores each stays an ended run that every reader takes for right.
 
-Promise: B5, the ten slowest are exact; CHANGELOG.md, such a rank "no longer leaves mixed traces that pass for right".
 Trigger: rank 2 lacks the input of the first case, in a job with --cluster. CONTROL=1 gives it that.
-Cause: set_trace_aside renames only a file. Nothing marks the run on the stores, and `run` still says that they hold it.
 """
-import json
 from pathlib import Path
 
-from lib.batch_jobs import slowest, what_run_said
+from lib.batch_jobs import cases_and_marks, what_run_said
 from lib.launcher import CONTROL, STEPPER, main, need, until
 
 
@@ -28,15 +25,10 @@ def scenario(site):
     job = site.sbatch("-N4 -n4", "$L run --cluster stores.json --run tide -- srun bash rank")
     need(site.job_ends(job) and Path("done3.2").exists(), "the job did not run")
     print(what_run_said("job.out"))
-    listed = map(json.loads, site.must("$L runs --json --cluster stores.json").splitlines())
-    came = {}
-    for run in (line["run"] for line in listed if "run" in line):
-        source = f"{run} --cluster stores.json"
-        status, said = site.sh(f"$L report {source}")
-        if status == 0 and "mixed" not in said:
-            came[run] = {rank: ns // (1_000_000 * (rank + 1)) for rank, ns in slowest(site, source).get(0, {}).items()}
-    return (all(len(set(cases.values())) < 2 for cases in came.values()),
-            f"expected no unmarked run with ranks of two cases; came these cases by rank: {came}")
+    came = {run: cases_and_marks(site, f"{run} --cluster stores.json") for run in ("tide", "tide.launch2")}
+    mark = None if CONTROL else "rank 2"
+    expected = {run: ({0: case, 1: case, 2: case + (not CONTROL), 3: case}, {mark}) for case, run in enumerate(came, 1)}
+    return came == expected, f"expected these cases by rank, and marks: {expected}; came {came}"
 
 
 main(scenario, hosts=4)

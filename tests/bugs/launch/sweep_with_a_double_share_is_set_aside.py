@@ -4,7 +4,6 @@ three traces are renamed as mixed.
 
 Promise: L3, each launch gets its own trace.
 Trigger: rank 0's argument is the others' next. CONTROL=1 gives it a triple share.
-Cause: `lead_of_odd_ranks` takes that for a rank that is a turn ahead, though the last launch has all its ranks.
 """
 from pathlib import Path
 

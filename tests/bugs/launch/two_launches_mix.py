@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Two nameless launches that each lack a rank are mixed in one trace, unmarked.
+"""Two nameless launches that each lack a rank are mixed in one trace.
 
-This limit is inherent. The script checks that they are saved as one launch, and that names keep them apart.
+This limit is inherent. The script checks that they are saved as one launch whose trace says how it was joined, and that
+names keep them apart.
 Trigger: two launches of two ranks begin 0.5 s apart under a bare shell. The first lacks rank 1, and the second
 rank 0. CONTROL=1 runs only the launches with names.
 """
@@ -24,7 +25,9 @@ def scenario(site):
     if CONTROL or named:
         return named == 0, f"expected no saved step, since neither launch had all its ranks; came {named}"
     mixed = saved_steps(site, "mixed")
-    return mixed == 150, f"expected no saved step with names, and one launch of 150 without; came {mixed}"
+    said = site.must("$L info mixed.lag")
+    return (mixed == 150 and "only by beginning together" in said,
+            f"expected no saved step with names, and one marked launch of 150 without; came {mixed}, {said}")
 
 
 main(scenario)
