@@ -93,6 +93,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [one-launch-a-run](one-launch-a-run.md): A second launch is kept out of a trace.
 - [identities](identities.md): Nothing is recognised, reused or deleted by its name.
 - [portable-builds](portable-builds.md): One tarball serves the machines that sites run.
+- [origins-of-ranks](origins-of-ranks.md): A trace says how its ranks were joined, in place of guessing afterwards that it is mixed.
 - [launches-of-one-name](launches-of-one-name.md): Launches of one name on different hosts.
 - [silent-hosts](silent-hosts.md): A silent host has not finished.
 - [two-races-at-a-jobs-end](two-races-at-a-jobs-end.md): Two races at a job's end.

@@ -37,12 +37,7 @@ The proof is the master's host, where only one job can have the port.
 
 Nine scripts on torchrun passed once against the real one, which `TORCHRUN` names.
 
-**What is left.** A coordinator that has restarted knows only the names and first addresses of the hosts that musters
-nominate. For any other master, the spellings must differ, and so must
-[the steps or the commands](bugs/master_that_resolves_to_loopback_mixes_jobs.md).
-Under a repeated port of Hydra's, a program without MPI may still fill the empty
-place of a launch that failed.
-`launch/new_coordinator_forgets_second_addresses` and `launch/retry_without_mpi_under_hydras_port_range_is_mixed` are expected to fail.
+**What was left** then, a restarted coordinator and a repeated port of Hydra's, is in [origins-of-ranks](origins-of-ranks.md).
 
 **Fresh seeds.** `AwaitsAHostThatIsLateSilentOrDeadInAnyPhase` passed 10,000, half of them with crews: `--gtest_shuffle --gtest_repeat=200`, from the
 random seeds 41001 and 42001. Its hosts run no roles, so it shows that each launch has its own ranks and that their rows are kept, and writes no trace.

@@ -14,3 +14,5 @@ then. `report_outcome` goes by `verified`, which stays set.
 and a run takes no record after its own. A mark would need a new kind of record on the stores.
 
 **Test** `launch/mixed_launch_stays_on_long_lived_stores`, which is expected to fail.
+
+**Later** No trace is renamed any more. [Each says how its ranks were joined](../origins-of-ranks.md), and which of them ran another command.

@@ -10,3 +10,5 @@
 If that rank fails before it records its last turn, its commands are just those of one that failed in its first, and the traces are still renamed.
 
 **Test** `tests/bugs/launch/sweep_with_a_double_share_is_set_aside.py`.
+
+**Later** No trace is renamed any more. [Each says how its ranks were joined](../origins-of-ranks.md), and which of them ran another command.

@@ -18,3 +18,5 @@ over 0.25 s after the others opens a new launch. The script passed, and four ran
 
 **Test** `two_launches_mix.py`, which
 checks that they are saved as one launch, and that names keep them apart.
+
+**Later** No trace is renamed any more. [Each says how its ranks were joined](../origins-of-ranks.md), and which of them ran another command.
