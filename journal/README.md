@@ -78,6 +78,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [a-clock-that-outlives-its-starter](a-clock-that-outlives-its-starter.md): The aggregator that started the run's clock can restore it.
 - [full-rings](full-rings.md): Full rings are no reason to give rows up.
 - [only-copies](only-copies.md): The only copy of a lost host's rows.
+- [no-copy-is-dropped](no-copy-is-dropped.md): Aggregators keep rows through every move, and seal those of a silent host.
 - [two-broken-links](two-broken-links.md): Two broken links stopped saving.
 - [unread-is-not-absent](unread-is-not-absent.md): Unread is not absent.
 - [whose-rows](whose-rows.md): Whose rows they are.

@@ -30,7 +30,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
-- [job_that_shrinks_loses_its_finished_launch](job_that_shrinks_loses_its_finished_launch.md): A job that shrinks right after a launch loses that launch's open block.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
@@ -40,7 +39,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
-- [old_segment_displaces_a_lost_hosts_standby](old_segment_displaces_a_lost_hosts_standby.md): An old segment's block ends the standby that has a lost host's time.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
@@ -49,9 +47,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returns just after a host is lost takes its tile, and the only copy goes.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
-- [root_that_returns_with_two_stores_never_ends](root_that_returns_with_two_stores_never_ends.md): A root that returns with two stores may never end a run that lost a host.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
@@ -362,6 +358,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [new_agent_forgets_a_death_before_the_first_root](new_agent_forgets_a_death_before_the_first_root.md): New agent forgets a death before the first root.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [new_root_ends_a_live_run_for_an_old_finish](new_root_ends_a_live_run_for_an_old_finish.md): A new root ends a live run in an outage, for a finish that came long before.
+- [old_segment_displaces_a_lost_hosts_standby](old_segment_displaces_a_lost_hosts_standby.md): An old segment's block ended the standby that had a lost host's time.
 - [one_broken_link_stops_saving](one_broken_link_stops_saving.md): One broken link stops saving.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
@@ -387,8 +384,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
 - [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
 - [returning_aggregator_leaves_the_run_open](returning_aggregator_leaves_the_run_open.md): A deadline that passes after the last rank frees rows, or leaves the run open.
+- [returning_aggregator_takes_a_lost_hosts_tile](returning_aggregator_takes_a_lost_hosts_tile.md): An aggregator that returned just after a host was lost took its tile, and the only copy went.
 - [root_falls_back_for_ever](root_falls_back_for_ever.md): A root changed between two lengths of ticks for ever, and the run never ended.
 - [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
+- [root_that_returns_with_two_stores_never_ends](root_that_returns_with_two_stores_never_ends.md): A root that returned with two stores never ended a run that had lost a host.
 - [run_never_ends_after_its_standby_is_saved](run_never_ends_after_its_standby_is_saved.md): Run never ends after its standby is saved.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
 - [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
@@ -512,6 +511,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [job_from_an_array_task_takes_its_parents_time](job_from_an_array_task_takes_its_parents_time.md): Job from an array task takes its parent's time.
 - [job_that_a_rank_submits_runs_untraced](job_that_a_rank_submits_runs_untraced.md): A job that a rank had submitted ran untraced.
 - [job_that_has_lost_a_node_gets_no_trace](job_that_has_lost_a_node_gets_no_trace.md): A new `run` in a job that had lost a node got no trace.
+- [job_that_shrinks_loses_its_finished_launch](job_that_shrinks_loses_its_finished_launch.md): A job that shrank right after a launch lost that launch's open block.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_of_a_late_starting_host_are_left_out](kept_rows_of_a_late_starting_host_are_left_out.md): Kept rows of a late starting host are left out.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.

@@ -11,8 +11,15 @@ do nothing".
 **Cause** Slurm kills the tracer on the dropped nodes with SIGKILL. `srun` returns before their rows are saved, and they
 are sealed only 5 s later. Two stores go too, so what the surviving aggregator holds is not saved either.
 
-**Still open** The tracer gets no warning, and the kill can come milliseconds after the last rank's exit. Only the ranks could hold `srun` back, by
-waiting at their end until their rows are saved. That would delay every launch, and a rank that finishes early would have to wait for a seal. It was not built.
-A script can wait for the trace first.
+**Fix** The tracer's library is loaded into every program of the script, and so into `scontrol`. If that changes the nodes of its own job, it first waits 10 s,
+by when the manual lets a host go whose ranks have ended.
 
-**Test** `launch/job_that_shrinks_loses_its_finished_launch`, which is expected to fail.
+| Other option | Why not |
+|---|---|
+| Ranks wait at their end until their rows are saved | It delays every launch, and a rank that finishes early would wait for a seal |
+| Hold every `srun`'s exit until its launch is saved | A script of many short launches would pay for each, and `srun` does not know which launch was its own |
+| Ask the host's supervisor whether all launches are saved | A script under `salloc` has no supervisor on its host, and a short launch on other hosts is not known there yet |
+
+A job that is shrunk from outside gives no such chance. Those nodes are lost hosts, and take the rows that they had not sent.
+
+**Test** `launch/job_that_shrinks_loses_its_finished_launch`.

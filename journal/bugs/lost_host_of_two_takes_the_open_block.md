@@ -19,7 +19,7 @@ whole, and the host's own rows win if they come. The script now gets 46 of 50 st
 | Save a block, or copy the rings to disk, on every beat | Every job of two hosts would pay for it in time and size |
 | Write them when the run is abandoned | It needs a handshake, and fails if the job is killed first |
 
-**Left** The aggregator must live for 5 s after the loss. It does not write the ticks that stand by for a run that waits
-for a step, nor the one window that leads from ticks back to steps.
+**Later** That file left out the ticks of a standby, and the window that leads from ticks back to steps. Now [no copy is dropped](../no-copy-is-dropped.md): every holder seals rows of any schedule,
+and `WORK/heard` gets what the stores do not take. The aggregator must still live for 5 s after the loss, since silence is the only sign of it. If it does not, the trace is marked as lacking rows.
 
-**Test** `launch/lost_host_of_two_takes_the_open_block`, `launch/lost_host_of_two_takes_the_open_ticks`, and `HeardRows`.
+**Test** `launch/lost_host_of_two_takes_the_open_block`, `launch/lost_host_of_two_takes_the_open_ticks`, `HeardSegment` and `SealedCopies`.

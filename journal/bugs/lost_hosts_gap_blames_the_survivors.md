@@ -6,6 +6,6 @@
 
 **Cause** A step has one cause, and a dropped row outweighed one that had not come.
 
-**Fix** `missing` now outweighs `ring_full`. A ring without ticks that has dropped over 1,024 steps is still named for those, since they are marked without a census.
+**Fix** `missing` now outweighs `ring_full`. A ring without ticks that has dropped over 1,024 steps was at first still named for those, since they are marked without a census. That short cut now waits while a silent rank lacks the same steps.
 
-**Test** `Outage.ThatNeverEndsIsNotBlamedOnTheRingsThatItFills`.
+**Test** `Outage.ThatNeverEndsIsNotBlamedOnTheRingsThatItFills`, and `ThatNeverEndsIsNotBlamedOnARingThatDropsThousandsOfSteps`.

@@ -14,7 +14,7 @@ steps that it knows of. `Closer::go_on` (`src/salvage/completion.cc`) passes ove
 that they lack. It then makes its own end, marks that as lacking rows, and warns. So the segments stay, and in a file
 those gaps give way to rows that come later. A first fix had only the mark, which named nobody.
 
-**Left,** by reading only: if `close` is killed between its gap and its end, and aggregators are started again in place of a
-second `close`, they take that gap for settled, and a host that returns then frees its rows.
+A `close` that was killed between its gap and its end once let restarted aggregators free the rows of a host that returned. A new root now keeps the rows of a last `missing` gap,
+which `salvage/close_killed_before_its_end_drops_late_rows` checks.
 
 **Test** `tests/bugs/ends/lost_hosts_gap_is_never_marked.py`.

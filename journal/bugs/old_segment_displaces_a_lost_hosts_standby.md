@@ -7,6 +7,6 @@ The trace had 15 s of 35, 5 times of 5. It has 33 s if that agent was killed ins
 
 **Cause** By the logs, the stopping tracer turns to short ticks before the lost host has held the run up for long enough. The old segment serves those as far as it goes, and that block ends the standby.
 
-**Fix** It is open.
+**Fix** [No copy is dropped](../no-copy-is-dropped.md): of a running rank's copies, the one with the latest rows counts, in a leaf as in `close`.
 
-**Test** `ends/old_segment_displaces_a_lost_hosts_standby`, which is expected to fail.
+**Test** `ends/old_segment_displaces_a_lost_hosts_standby`, and `HeldCopies.CountForMoreThanAnOlderSegmentOfTheirHost`.

@@ -7,6 +7,6 @@ Release 1.4 does the same.
 
 **Cause** The tile moves back, and the leaf that had the only copy drops it. `keeps_rows_of_silent` forbids that move, but a host counts as silent only 3.5 s after its loss.
 
-**Fix** It is open.
+**Fix** [No copy is dropped](../no-copy-is-dropped.md): the former leaf keeps its rows, and seals them once the root misses their host. `keeps_rows_of_silent` is gone.
 
-**Test** `ends/returning_aggregator_takes_a_lost_hosts_tile`, which is expected to fail.
+**Test** `ends/returning_aggregator_takes_a_lost_hosts_tile`, and `HeldCopies.OutlastTheMoveOfTheirTile`.

@@ -6,6 +6,7 @@
 
 **Cause** A leaf holds two blocks, and the standby's ticks never grew.
 
-**Fix** The root doubles them when 124 have passed, and the agents send them anew. A host that is lost within a beat of that takes the whole standby with it.
+**Fix** The root doubles them when 124 have passed. At first the agents sent them anew, so a host that was lost in the 5 s before that took the whole standby with it.
+Now the leaves add up the ticks that they have, since [no copy is dropped](../no-copy-is-dropped.md).
 
-**Test** `Outage.ThatBeginsAfterMinutesWithoutAStepTakesOnlyItsLastTicks`.
+**Test** `Outage.ThatBeginsAfterMinutesWithoutAStepTakesOnlyItsLastTicks`, and `HeldCopies.OfAStandbyOutlastTheDoublingOfItsTicks`.

@@ -6,6 +6,6 @@
 
 **Cause** Ticks after a gap begin at a later moment, and agents freed all before it at once.
 
-**Fix** They wait until one of those ticks is settled. A crowded ring's first ticks can be longer for it. An agent that starts just then still frees them.
+**Fix** They wait until one of those ticks is settled. A crowded ring's first ticks can be longer for it. At first an agent that started just then still freed them, since it knew of the change only by comparing two schedules at its own settled step. It now compares them at the new schedule's first.
 
-**Test** `TickTest.StepsThatTicksAfterAGapPassOverStayUntilOneOfThoseIsSaved`, which fails before the fix.
+**Test** `TickTest.StepsThatTicksAfterAGapPassOverStayUntilOneOfThoseIsSaved` and `TheyAlsoStayUnderAnAgentThatStartsJustThen`, each of which fails before the fix.

@@ -250,14 +250,7 @@ void Sealing::send(Parcel& parcel) {
     const uint32_t leaf = plan_.owner({0, plan_.tiling().tile_of(*parcel.ranks.begin())});
     if (cluster_.aggregators[leaf] != parcel.leaf) takers.push_back(cluster_.aggregators[leaf]);
   }
-  store::SegmentMessage put =
-      store::segment_message(store::SegmentMessage::PUT, cluster_.run, parcel.name);
-  put.set_bytes(*parcel.bytes);
-  const net::Bytes message = net::serialize(put);
-  for (const net::Address& taker : takers) {
-    const bool is_on_its_way = sent_at != net::kAtOnce && io_.sending_at(taker) > sent_at;
-    if (!is_on_its_way) io_.send(taker, net::Service::kSegments, message);
-  }
+  store::put_segment(io_, takers, cluster_.run, parcel.name, *parcel.bytes, sent_at);
 }
 
 // A store cannot keep a connection for every host until the run's end.

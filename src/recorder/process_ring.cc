@@ -103,9 +103,9 @@ class ProcessRing final : public Ring {
   }
 
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
-    if (schedule.by_clock() && schedule.first_step == released_ &&
-        schedule.begin.ns > this->schedule().mark_of(released_).ns)
-      may_return_to_ = released_;
+    if (schedule.by_clock() && schedule.first_step >= released_ &&
+        schedule.begin.ns > this->schedule().mark_of(schedule.first_step).ns)
+      may_return_to_ = schedule.first_step;
     const int64_t offset_ns = run_clock_ns - process_->now_ns();
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));

@@ -453,6 +453,22 @@ TEST_F(TickTest, StepsThatTicksAfterAGapPassOverStayUntilOneOfThoseIsSaved) {
   EXPECT_THAT(steps_of(read_rows(*ring, 2, 6)), ElementsAre(2, 3, 4, 5));
 }
 
+TEST_F(TickTest, TheyAlsoStayUnderAnAgentThatStartsJustThen) {
+  for (int step = 0; step < 6; ++step) {
+    spend(0, 10);
+    recorder_->step(false);
+  }
+  ring_cut_by({})->release(2);
+  Schedule after_gap = ticks(0);
+  after_gap.first_step = 2;
+  after_gap.begin = {0, kStartNs + 40 * kMs};
+  after_gap.first_end.ns = kStartNs + 50 * kMs;
+  const auto ring = ring_cut_by(after_gap);
+  ring->release(2);
+  ring->follow({}, now_ns);
+  EXPECT_THAT(steps_of(read_rows(*ring, 2, 6)), ElementsAre(2, 3, 4, 5));
+}
+
 TEST_F(TickTest, ATickWhoseTimeWasFreedHasNoRow) {
   for (int step = 0; step < 4; ++step) {
     spend(0, 10);

@@ -1,37 +1,68 @@
-// Where two of a job's stores share a host, nothing can be saved once that host is lost. The rows
-// that it had sent are then in an aggregator alone, which puts them on disk as a segment. To its
-// readers those ranks still ran, so the host's own copy is still awaited, and counts for more. One
-// thread.
+// Once a host is lost, the rows that it had sent are in aggregators alone, and perhaps not in the
+// one that has their tile now. So whichever holds unsaved rows of ranks that the root misses seals
+// them as a heard segment, and puts that on the stores, where the tile's owner and `close` look.
+// One thread.
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <span>
 #include <string>
 
 #include "net/cluster.h"
-#include "segment/seal.h"
+#include "store/segment_holders.h"
 #include "tree/owned_nodes.h"
 
 namespace laggard::salvage {
 
-// The unsettled rows of the ranks that are out of touch at `now`. Empty if there are none.
-std::string seal_silent_ranks(std::span<const tree::TileBuffer* const> tiles, net::Time now,
-                              const segment::Origin& origin, uint32_t ranks);
-
 class HeardRows {
  public:
-  // It does nothing if `file` is empty.
-  HeardRows(net::Io& io, std::filesystem::path file) : io_(io), file_(std::move(file)) {}
+  // Segments that two stores do not take go into `folder` too, unless that is empty.
+  HeardRows(net::Io& io, const net::Cluster& cluster, const tree::Plan& plan,
+            std::filesystem::path folder)
+      : io_(io),
+        cluster_(cluster),
+        plan_(plan),
+        folder_(std::move(folder)),
+        directory_(cluster.stores) {}
 
-  // Writes the file anew if it is out of date, and removes it once it has no use.
-  void tend(const tree::OwnedNodes& nodes, const tree::Plan& plan, const net::Cluster& cluster,
-            uint32_t self);
+  // Seals what is held of the `missed` ranks, repeats what was lost, and drops what is settled.
+  void tend(tree::OwnedNodes& nodes, const std::vector<RankRange>& missed);
+  // An answer of the kind HELD.
+  void take(const store::SegmentMessage& answer);
+  // Whether the root should wait, since some rows have yet to get to where it looks for them.
+  bool are_under_way() const;
 
  private:
+  struct Sealed {
+    std::string name;
+    net::Bytes bytes;  // Until two stores have them.
+    uint32_t tile = 0;
+    Schedule cut{};
+    StepRange steps{};
+    net::Time sealed_at{};
+    net::Time sent_at = net::kAtOnce;
+    store::SegmentHolders stores{};
+    bool has_reached_owner = false;
+    bool is_on_disk = false;
+  };
+
+  bool is_under_way(const Sealed& sealed) const;
+  // Returns whether the tile has rows that wait to be sealed.
+  bool seal_some(tree::TileBuffer& tile, const std::vector<RankRange>& missed);
+  void send(Sealed& sealed);
+  void write(Sealed& sealed);
+  void drop(const Sealed& sealed);
+
   net::Io& io_;
-  const std::filesystem::path file_;
+  const net::Cluster& cluster_;
+  const tree::Plan& plan_;
+  const std::filesystem::path folder_;
+  store::Directory directory_;
+  std::list<Sealed> sealed_;
   net::Time due_at_ = net::kAtOnce;
-  uint64_t ends_on_disk_ = 0;  // The sum of the steps up to which the file has its ranks.
+  bool is_sealing_ = false;
+  bool has_more_to_seal_ = false;
 };
 
 }  // namespace laggard::salvage

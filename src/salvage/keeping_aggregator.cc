@@ -8,8 +8,10 @@
 #include "agent/ends.h"
 #include "agent/sealing.h"
 #include "model/error.h"
+#include "salvage/heard_segment.h"
 #include "salvage/own_copies.h"
 #include "salvage/sealed_rows.h"
+#include "tree/schedule/common_marks.h"
 
 namespace laggard::salvage {
 namespace {
@@ -66,7 +68,7 @@ KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t
       index_(index),
       find_on_disk_(std::move(find_on_disk)),
       directory_(this->cluster().stores),
-      heard_rows_(io, std::move(heard_rows)) {}
+      heard_rows_(io, this->cluster(), plan(), std::move(heard_rows)) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,
                                    std::string_view bytes) {
@@ -90,6 +92,7 @@ net::Time KeepingAggregator::idle_until() const {
 void KeepingAggregator::take(const net::Address& from, SegmentMessage message) {
   const std::string& name = message.name();
   if (message.kind() == SegmentMessage::LISTING) return take_listing(from, message);
+  if (message.kind() == SegmentMessage::HELD) return heard_rows_.take(message);
   if (message.kind() != SegmentMessage::PUT && message.kind() != SegmentMessage::CONTENT) return;
   if (!kept_.contains(name) && store::is_called(message.bytes(), name))
     keep(name, std::move(*message.mutable_bytes()));
@@ -186,7 +189,8 @@ void KeepingAggregator::tend() {
     settle();
   }
   if (!plan().ended() && (has_moved || now >= ask_at_)) look_for_segments();
-  heard_rows_.tend(nodes(), plan(), cluster(), index_);
+  heard_rows_.tend(nodes(), missed_ranks());
+  set_copies_under_way(heard_rows_.are_under_way());
 }
 
 void KeepingAggregator::look_for_segments() {
@@ -282,7 +286,16 @@ bool KeepingAggregator::is_needed(segment::SegmentRing& running, const Kept& kep
   return heard && heard->state == tree::wire::Rows::RUNNING &&
          heard->next_step < status_under(plan(), running).steps &&
          heard->next_step < plan().released() + plan().credit_steps() / 2 &&
-         (!heard->is_in_touch(io_.now()) || heard->heard_at <= kept.served_at);
+         (!heard->is_in_touch(io_.now()) || heard->heard_at <= kept.served_at) &&
+         !is_outdone(running.stored());
+}
+
+bool KeepingAggregator::is_outdone(const segment::stored::Process& running) {
+  const auto outdoes = [&](const auto& copy) { return is_outdone_by(copy, running, plan()); };
+  return std::ranges::any_of(held_rows(), [&](auto* tile) { return outdoes(*tile); }) ||
+         std::ranges::any_of(kept_, [&](const auto& entry) {
+           return entry.second.segment && outdoes(entry.second.segment->head());
+         });
 }
 
 // A ring that never learnt the run's clock is placed beside the others. So their agents first get
@@ -319,6 +332,7 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
 
 // A segment whose tile has moved stays until the stores can give it to the new owner.
 bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
+  if (kept.segment && kept.segment->head().has_heard()) return serve_heard(name, kept);
   if (kept.rings.empty() && !open_rings(name, kept)) return true;
   // If `close` has ended the run, the stores keep it. They see to ended runs themselves.
   if (plan().ended()) return false;
@@ -354,11 +368,28 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
   }
   if (!tiles.empty()) kept.served_at = io_.now();
   if (done == kept.rings.size() && !tree::keeps_rows(plan().wire())) {
-    spdlog::info("segment {} is settled", name);
-    tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
+    drop(name);
     return false;
   }
   return is_owner || !kept.stores.are_two(directory_);
+}
+
+bool KeepingAggregator::serve_heard(const std::string& name, const Kept& kept) {
+  const segment::stored::Head& head = kept.segment->head();
+  if (plan().ended()) return false;
+  if (may_be_of_earlier_attempt(name, head)) return true;
+  if (!tree::may_yet_be_saved(cut_of(head), steps_in(head), plan()) &&
+      !tree::keeps_rows(plan().wire())) {
+    drop(name);
+    return false;
+  }
+  give_heard_rows(kept.segment, plan(), nodes());
+  return owns_any(store::SegmentName::parse(name).value()) || !kept.stores.are_two(directory_);
+}
+
+void KeepingAggregator::drop(const std::string& name) {
+  spdlog::info("segment {} is settled", name);
+  tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
 }
 
 bool KeepingAggregator::owns_any(const store::SegmentName& name) const {

@@ -1,6 +1,7 @@
 // An aggregator that also keeps the segments of its tiles. It finds them on the stores or on disk,
 // gives their rows to its leaves as an agent would, sees that every store has a copy, and has them
-// dropped once they are settled. So a leaf is only a cache, whichever hosts have gone. One thread.
+// dropped once they are settled. It also seals the rows that it has of hosts that have gone silent.
+// One thread.
 #pragma once
 
 #include <map>
@@ -61,9 +62,12 @@ class KeepingAggregator final : public tree::Aggregator {
   bool may_precede_launch(const std::string& name, int64_t first_opened_ns) const;
   bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
+  bool is_outdone(const segment::stored::Process& running);
   bool open_rings(const std::string& name, Kept& kept);
   // Returns whether it is still needed here.
   bool serve(const std::string& name, Kept& kept);
+  bool serve_heard(const std::string& name, const Kept& kept);
+  void drop(const std::string& name);
   bool owns_any(const store::SegmentName& name) const;
   void tell_stores(const store::SegmentMessage& message);
 

@@ -148,9 +148,25 @@ const std::map<uint32_t, KeptRows::Process>& KeptRows::processes() const {
   return *chosen_;
 }
 
+std::vector<Segment::Shared> KeptRows::heard_segments() const {
+  std::vector<Segment::Shared> segments;
+  for (const Process& copy : copies_) {
+    const auto best = processes().find(copy.stored().life().rank());
+    if (copy.is_heard() && best != processes().end() && best->second.is_heard() &&
+        best->second.stored().life().incarnation() == copy.stored().life().incarnation() &&
+        (segments.empty() || segments.back() != copy.segment))
+      segments.push_back(copy.segment);
+  }
+  return segments;
+}
+
+bool KeptRows::are_of_all_ranks() const {
+  return rings() > 0 && rings() >= ranks() && heard_segments().empty();
+}
+
 KeptRows KeptRows::only_best() const {
   KeptRows best = *this;
-  best.copies_.clear();
+  std::erase_if(best.copies_, std::not_fn(&Process::is_heard));
   for (const auto& [rank, kept] : processes()) {
     best.copies_.push_back(kept);
     best.copies_.back().is_settled = false;
@@ -221,8 +237,9 @@ Segment::Shared KeptRows::hold(std::string bytes) {
 
 bool KeptRows::has_ends_of(RankRange ranks) const {
   const auto is_final = [](const auto& entry) {
-    return (entry.second.is_settled || entry.second.stored().life().has_end()) &&
-           entry.second.doubt.empty();
+    const Process& copy = entry.second;
+    return (copy.is_settled || (copy.stored().life().has_end() && !copy.is_heard())) &&
+           copy.doubt.empty();
   };
   return std::count_if(processes().lower_bound(ranks.first), processes().lower_bound(ranks.end()),
                        is_final) == ranks.count;

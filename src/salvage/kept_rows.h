@@ -49,13 +49,16 @@ class KeptRows {
   void note_unread(std::string why) { unread_.push_back(std::move(why)); }
 
   const std::map<uint32_t, Process>& processes() const;  // By rank.
+  // The heard segments with some rank for which no host's own copy is better.
+  std::vector<segment::Segment::Shared> heard_segments() const;
   // Without the other copies, and so without their word of what the rings have freed since.
   KeptRows only_best() const;
   size_t rings() const { return processes().size(); }
   uint32_t ranks() const;  // Of the launch.
   // Whether some were given, and the log shows each of them to be of another launch.
   bool has_only_strangers_given() const;
-  bool are_of_all_ranks() const { return rings() > 0 && rings() >= ranks(); }
+  // By their hosts' own segments, like the next.
+  bool are_of_all_ranks() const;
   // Whether each of those ranks has its end here, and is beyond doubt.
   bool has_ends_of(RankRange ranks) const;
   // That of the first process that has any.

@@ -49,13 +49,23 @@ void drop_earlier_attempts(Copies& copies) {
 }
 
 // A host may have sealed a rank while it ran, and again after its end, and once more after its ring
-// was freed. As in a leaf, the older of
-// two rings keeps a rank.
+// was freed. As in a leaf, the older of two rings keeps a rank.
 auto worth_of(const KeptProcess* copy) {
   const segment::stored::Process& process = copy->stored();
   return std::tuple(opened_ns(copy) != 0, ~opened_ns(copy), process.life().has_end(),
                     copy->doubt.empty(), process.own_steps(),
                     process.life().has_end() ? process.piece_bytes() : 0, process.end_ns());
+}
+
+// An aggregator's copy counts only if it has later rows than a ring that was sealed while it ran.
+bool is_better(const KeptProcess& copy, const KeptProcess& other) {
+  if ((!copy.is_heard() && !other.is_heard()) || opened_ns(&copy) != opened_ns(&other))
+    return worth_of(&copy) > worth_of(&other);
+  const auto reach = [](const KeptProcess& one) {
+    return std::tuple(!one.is_heard() && one.stored().life().has_end(), one.stored().end_unix_ns(),
+                      !one.is_heard());
+  };
+  return reach(copy) > reach(other);
 }
 
 }  // namespace
@@ -124,7 +134,7 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
   for (const KeptProcess* copy : own) {
     if (copy->segment->head().ranks() != surest.head().ranks()) continue;
     const auto [known, is_new] = best.emplace(rank_of(copy), *copy);
-    if (!is_new && worth_of(copy) > worth_of(&known->second)) known->second = *copy;
+    if (!is_new && is_better(*copy, known->second)) known->second = *copy;
   }
   for (const RankRange gone : job.gone) {
     for (auto one = best.lower_bound(gone.first); one != best.lower_bound(gone.end()); ++one)

@@ -46,6 +46,7 @@ struct KeptProcess {
   bool is_given = true;     // By the user or the job, and not just found on a store.
   bool is_settled = false;  // The log has its end, whatever this copy says.
 
+  bool is_heard() const { return segment->head().has_heard(); }  // See heard_segment.h.
   const segment::stored::Process& stored() const {
     return segment->head().processes(static_cast<int>(place));
   }

@@ -13,7 +13,7 @@ int64_t usual_ahead_ns(const KeptRows& rows) {
   std::map<std::string, int64_t> by_host;
   for (const auto& [rank, kept] : rows.processes()) {
     const segment::stored::Process& process = kept.stored();
-    if (!process.has_base_ns()) continue;
+    if (!process.has_base_ns() || kept.is_heard()) continue;
     by_host.try_emplace(kept.segment->origin().host(),
                         process.end_ns() + process.base_ns() - process.end_unix_ns());
   }
@@ -35,6 +35,7 @@ std::optional<format::Footing> choose_footing(const KeptRows& rows) {
   bool has_other_hosts = false;
   for (const auto& [rank, kept] : rows.processes()) {
     const segment::stored::Process& process = kept.stored();
+    if (kept.is_heard()) continue;
     if (process.has_base_ns()) segment::add_life(process, ahead_ns, known);
     if (!segment::awaits_run_clock(process)) continue;
     const std::string& host = kept.segment->origin().host();
@@ -48,8 +49,9 @@ std::optional<format::Footing> choose_footing(const KeptRows& rows) {
 
 std::deque<segment::SegmentRing> open_rings(const KeptRows& rows, const format::Footing& footing) {
   std::deque<segment::SegmentRing> rings;
-  for (const auto& [rank, kept] : rows.processes())
-    rings.emplace_back(kept.segment, kept.place, footing);
+  for (const auto& [rank, kept] : rows.processes()) {
+    if (!kept.is_heard()) rings.emplace_back(kept.segment, kept.place, footing);
+  }
   return rings;
 }
 

@@ -10,6 +10,7 @@
 #include <map>
 #include <utility>
 
+#include "salvage/heard_segment.h"
 #include "salvage/in_child.h"
 #include "salvage/placing.h"
 #include "salvage/sealed_rows.h"
@@ -65,7 +66,11 @@ void on_all_cores(auto& items, const auto& work) {
 class Tree final : tree::Outbox {
  public:
   Tree(const KeptRows& rows, store::LogWriter& log, tree::CrashGuard* guard = nullptr)
-      : log_(log), guard_(guard), ranks_(rows.ranks()), may_go_on_(may_go_on(rows)) {
+      : log_(log),
+        guard_(guard),
+        ranks_(rows.ranks()),
+        may_go_on_(may_go_on(rows)),
+        heard_(rows.heard_segments()) {
     cluster_.aggregators = {kSalvagingAggregator};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
@@ -144,6 +149,7 @@ class Tree final : tree::Outbox {
       entry.second.rows = name_ranks(entry.second.rings, plan_, now_ns);
     });
     for (auto& [index, tile] : tiles) tile.credit = nodes_.take_rows(tile.rows);
+    for (const auto& segment : heard_) give_heard_rows(segment, plan_, nodes_);
     if (only_names) return;
     on_all_cores(tiles, [&](auto& entry) {
       Tile& tile = entry.second;
@@ -233,6 +239,7 @@ class Tree final : tree::Outbox {
   std::atomic<bool> lacks_memory_ = false;
   const uint32_t ranks_;
   const bool may_go_on_;
+  const std::vector<segment::Segment::Shared> heard_;
   std::deque<segment::SegmentRing> rings_;
   net::Cluster cluster_;  // The root keeps a reference to it.
   StillTime time_;

@@ -15,6 +15,8 @@ namespace laggard::segment {
 
 inline constexpr std::string_view kMagic = "LAGSEG";
 inline constexpr uint16_t kVersion = 1;
+// Of heard segments, whose rows an earlier release would take for a program's steps.
+inline constexpr uint16_t kHeardVersion = 2;
 
 struct Frame {
   char magic[6];

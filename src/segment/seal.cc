@@ -105,7 +105,8 @@ void describe(const Unsaved& unsaved, bool has_clock, stored::Process& process) 
 
 std::string framed(const stored::Head& head, std::string pieces) {
   const std::string bytes = head.SerializeAsString();
-  Frame frame{{}, kVersion, bytes.size(), format::checksum(bytes)};
+  Frame frame{
+      {}, head.has_heard() ? kHeardVersion : kVersion, bytes.size(), format::checksum(bytes)};
   kMagic.copy(frame.magic, sizeof frame.magic);
   pieces.insert(0, std::string(bytes_of(frame)) + bytes).append(bytes).append(bytes_of(frame));
   return pieces;

@@ -19,6 +19,8 @@ class Sealer {
   // The ring must have its final names, and must not change any more. If its process had not ended,
   // the segment has what it had recorded, and no end.
   void add(Ring& ring);
+  // For what no ring can say.
+  stored::Head& head() { return head_; }
   size_t piece_bytes() const { return pieces_.size(); }
   // Returns the segment, and begins another.
   std::string seal();

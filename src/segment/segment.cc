@@ -54,7 +54,8 @@ Segment::Segment(Read read, uint64_t size, std::string name)
 bool Segment::take_head(uint64_t frame_offset, uint64_t size) {
   Frame frame{};
   read_(frame_offset, sizeof frame).copy(reinterpret_cast<char*>(&frame), sizeof frame);
-  if (std::string_view(frame.magic, sizeof frame.magic) != kMagic || frame.version != kVersion ||
+  if (std::string_view(frame.magic, sizeof frame.magic) != kMagic ||
+      (frame.version != kVersion && frame.version != kHeardVersion) ||
       frame.head_bytes > size - sizeof frame)
     return false;
   const std::string head =

@@ -23,6 +23,7 @@ class SegmentRing final : public Ring {
   void release(uint64_t step) override;
   std::vector<RegionCalls> calls() override;
 
+  const stored::Process& stored() const { return process_; }
   uint32_t rank() const { return process_.life().rank(); }
   ProcessState state() const { return static_cast<ProcessState>(process_.life().state()); }
   uint32_t ranks() const { return pieces_.segment().head().ranks(); }

@@ -52,4 +52,15 @@ void send(net::Io& io, const net::Address& to, const SegmentMessage& message) {
   io.send(to, net::Service::kSegments, net::serialize(message));
 }
 
+void put_segment(net::Io& io, std::span<const net::Address> takers, const std::string& run,
+                 const std::string& name, const std::string& bytes, net::Time sent_at) {
+  SegmentMessage put = segment_message(SegmentMessage::PUT, run, name);
+  put.set_bytes(bytes);
+  const net::Bytes message = net::serialize(put);
+  for (const net::Address& taker : takers) {
+    const bool is_on_its_way = sent_at != net::kAtOnce && io.sending_at(taker) > sent_at;
+    if (!is_on_its_way) io.send(taker, net::Service::kSegments, message);
+  }
+}
+
 }  // namespace laggard::store

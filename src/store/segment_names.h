@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -37,5 +38,8 @@ SegmentMessage segment_message(SegmentMessage::Kind kind, const std::string& run
                                const std::string& name = {});
 std::optional<SegmentMessage> parse_segment_message(net::Service service, std::string_view bytes);
 void send(net::Io& io, const net::Address& to, const SegmentMessage& message);
+// Sends a PUT, but to no taker whose link has been busy since the last one went at `sent_at`.
+void put_segment(net::Io& io, std::span<const net::Address> takers, const std::string& run,
+                 const std::string& name, const std::string& bytes, net::Time sent_at);
 
 }  // namespace laggard::store

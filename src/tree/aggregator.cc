@@ -189,8 +189,23 @@ bool Aggregator::done() const {
   const net::Time left = *leave_at_ - io_.now();
   if (left <= net::Time::zero()) return true;
   // If the whole job got the signal, the run is about to end, and that needs this aggregator.
-  return stopping_ && !plan_.ended() && is_flushed() &&
+  return stopping_ && !plan_.ended() && is_flushed() && !has_copies_under_way_ &&
          left <= kStopPatience - 2 * kTimeToNoticeDeath;
+}
+
+std::vector<RankRange> Aggregator::missed_ranks() const {
+  if (stopping_ || misses_root()) return {{0, kMaxRanks}};
+  std::vector<RankRange> ranks;
+  for (const format::RankRange& range : missed_.ranges())
+    ranks.push_back({range.first(), range.count()});
+  if (missed_.more() && !ranks.empty()) ranks.back().count = kMaxRanks - ranks.back().first;
+  return merged(std::move(ranks));
+}
+
+void Aggregator::set_copies_under_way(bool are_under_way) {
+  if (std::exchange(has_copies_under_way_, are_under_way) || !are_under_way) return;
+  reply_to_root();
+  settle();
 }
 
 void Aggregator::dispatch(const net::Address& from, wire::Message message) {
@@ -218,6 +233,10 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
     case wire::Message::kHeartbeatReply:
       if (!same_owners || !failure_timeout_.is_calm(io_.now()))
         message.mutable_heartbeat_reply()->clear_suspects();
+      if (root_ && heard_running_ns_ == 0 && root_->heard_running_ns() == 0) {
+        heard_running_ns_ = std::max<int64_t>(message.heartbeat_reply().heard_running_ns(), 0);
+        root_->resume_hearing(heard_running_ns_);
+      }
       if (root_) root_->take_reply(message.heartbeat_reply());
       return;
     case wire::Message::kAsk:
@@ -321,6 +340,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
   launched_ns_ = heartbeat.launched_ns();
+  missed_ = heartbeat.missed();
   if (heartbeat.heard_running_ns() != 0) heard_running_ns_ = heartbeat.heard_running_ns();
   if (heartbeat.has_ledger()) roll_.hear(heartbeat.ledger());
   if (heartbeat.wants_ledger() && roll_.step() > 0) {
@@ -354,6 +374,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_flush_asked_ns(flush_asked_ns_);
   reply.set_lacks_memory(std::exchange(lacks_memory_, false));
   reply.set_needs_clock(wants_clock_ && !plan_.clock().is_started(io_.now()));
+  reply.set_has_copies_under_way(has_copies_under_way_);
+  reply.set_heard_running_ns(heard_running_ns_);
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child =
@@ -366,7 +388,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
     *reply.mutable_wanted_footing() = *wanted_footing_;
   const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
                         (stopping_ && plan_.wire().has_fallback()) || reply.has_wanted_footing() ||
-                        reply.needs_clock();
+                        reply.needs_clock() || has_copies_under_way_;
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 
@@ -531,10 +553,8 @@ void Aggregator::follow_election() {
     // One that has stepped down on this host is no worse off than this one, and keeps its leaves.
     const bool follows_neighbour = epoch_resigned_ == plan_.wire().epoch() && shares_roots_lot();
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
-    const bool has_restarted = heartbeats_sent_ == 0 && plan_.wire().root() == index_;
-    root_ =
-        std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_, cluster_,
-                               settings_, index_, plan_, follows_rival, has_restarted);
+    root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
+                                   cluster_, settings_, index_, plan_, follows_rival);
     root_->recall(roll_.ledger());
     root_->resume_hearing(heard_running_ns_);
     election_.won(io_.now());
@@ -584,6 +604,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
   message.mutable_heartbeat()->set_wants_ledger(root_->may_lack_ends());
   message.mutable_heartbeat()->set_launched_ns(root_->launched_ns());
   message.mutable_heartbeat()->set_heard_running_ns(root_->heard_running_ns());
+  if (const wire::Ranks* missed = root_->missed_ranks())
+    *message.mutable_heartbeat()->mutable_missed() = *missed;
   if (!root_->leaves_know_roll())
     *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {

@@ -35,6 +35,7 @@ class Aggregator : public net::Node, private Outbox {
   bool done() const override;
 
   bool is_root() const { return root_ != nullptr; }
+  std::vector<TileBuffer*> held_rows() { return nodes_.held_rows(); }
 
  protected:
   // For one that has other sources of rows than agents. After giving any to nodes(), it calls
@@ -49,6 +50,10 @@ class Aggregator : public net::Node, private Outbox {
   void want_footing(const format::Footing& footing) { wanted_footing_ = footing; }
   // As in the latest heartbeat.
   int64_t launched_ns() const { return launched_ns_; }
+  // The ranks whose rows here may be the only copies. All are, unless a root says otherwise.
+  std::vector<RankRange> missed_ranks() const;
+  // Meanwhile the root gives up on no row, and this aggregator is slow to leave.
+  void set_copies_under_way(bool are_under_way);
 
  private:
   void to_aggregator(uint32_t index, wire::Message message) override;
@@ -97,6 +102,7 @@ class Aggregator : public net::Node, private Outbox {
   RollMemory roll_;
   int64_t launched_ns_ = INT64_MAX;
   int64_t heard_running_ns_ = 0;  // As in the last heartbeat that told.
+  wire::Ranks missed_;            // As in the last heartbeat.
   std::deque<wire::Message> to_self_;
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;
@@ -125,6 +131,7 @@ class Aggregator : public net::Node, private Outbox {
   std::optional<uint32_t> suspect_;
   bool lacks_memory_ = false;
   bool wants_clock_ = false;
+  bool has_copies_under_way_ = false;
   std::optional<format::Footing> wanted_footing_;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;

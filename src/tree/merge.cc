@@ -107,6 +107,8 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
   if (higher.has_silent_ranks()) add_ranks(*into.mutable_silent_ranks(), higher.silent_ranks());
+  into.set_reachable(std::min(into.reachable(), higher.reachable()));
+  if (!into.has_offer() && higher.has_offer()) *into.mutable_offer() = higher.offer();
   into.set_some_nameless(into.some_nameless() || higher.some_nameless());
   if (into.roll() != higher.roll()) into.set_roll(kUnknownRoll);
   into.set_has_fresh_death(into.has_fresh_death() || higher.has_fresh_death());

@@ -21,10 +21,11 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
   if (!change.owners && !change.settled) return;
   for (auto& [node, owned] : nodes_) {
-    if (owned.tile && !owned.tile->suits(plan_))
+    const bool stays = plan_.has_tree() && plan_.tiling() == tiling_ && plan_.owner(node) == self_;
+    if (owned.tile && !(stays && owned.tile->suits(plan_)))
       spares_.keep(node.index, *std::exchange(owned.tile, std::nullopt));
   }
-  spares_.follow(plan_);
+  spares_.follow(plan_, io_.now());
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
@@ -43,8 +44,7 @@ void OwnedNodes::reassign() {
   heartbeat_ = 0;
   assigned_at_ = io_.now();
   if (!plan_.has_tree()) return;
-  const Tiling tiling = plan_.tiling();
-  const bool same_tiles = std::exchange(tiling_, tiling) == tiling;
+  const Tiling tiling = tiling_ = plan_.tiling();
   for (uint32_t level = 0; level <= tiling.top().level; ++level) {
     for (uint32_t index = 0; index < tiling.nodes_at(level); ++index) {
       const TreeNode node{level, index};
@@ -57,7 +57,7 @@ void OwnedNodes::reassign() {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
-      if (level == 0 && same_tiles && old.contains(node) && old[node].tile) {
+      if (level == 0 && old.contains(node) && old[node].tile) {
         owned.tile = std::move(old[node].tile);
         owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
@@ -347,14 +347,12 @@ std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
   return tiles;
 }
 
-std::vector<const TileBuffer*> OwnedNodes::tiles() const {
-  std::vector<const TileBuffer*> tiles;
-  for (const auto& [node, owned] : nodes_) {
+std::vector<TileBuffer*> OwnedNodes::held_rows() {
+  std::vector<TileBuffer*> tiles;
+  for (auto& [node, owned] : nodes_) {
     if (owned.tile) tiles.push_back(&*owned.tile);
   }
-  for (const auto& [index, tile] : spares_.all()) {
-    if (tile.suits(plan_)) tiles.push_back(&tile);
-  }
+  for (auto& [index, tile] : spares_.all()) tiles.push_back(&tile);
   return tiles;
 }
 

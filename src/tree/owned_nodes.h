@@ -1,5 +1,5 @@
-// The tree nodes that one aggregator works for. A node holds nothing that cannot be sent again,
-// so moving one to another aggregator only takes a new plan. One thread.
+// The tree nodes that one aggregator works for. Moving one to another aggregator only takes a new
+// plan: the agents send their rows again, and the rows that were here stay as spares. One thread.
 #pragma once
 
 #include <functional>
@@ -57,8 +57,8 @@ class OwnedNodes {
   bool have_reports_since(int64_t run_clock_ns) const;
   // The tiles here that wait for rows from an agent that is not heard.
   std::vector<RankRange> tiles_with_silent_ranks() const;
-  // All rows that are here by the plan's schedule, those of spare tiles too.
-  std::vector<const TileBuffer*> tiles() const;
+  // All rows that are here, by any schedule: those of the leaves and the spares.
+  std::vector<TileBuffer*> held_rows();
   // Null unless a leaf here has that rank.
   const HeardProcess* process_of(uint32_t rank) const;
 

@@ -11,7 +11,7 @@ laggard_test(simulation_test
                      failover_test.cc launches_test.cc log_test.cc simulation_test.cc
                      lost_hosts_test.cc many_hosts_test.cc own_leaf_test.cc prober_test.cc replacements_test.cc
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
-                     only_copies_test.cc outages_test.cc ways_to_a_trace_test.cc
+                     held_copies_test.cc only_copies_test.cc outages_test.cc ways_to_a_trace_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.

@@ -151,6 +151,43 @@ TEST(Outage, ThatNeverEndsIsNotBlamedOnTheRingsThatItFills) {
     EXPECT_TRUE(window.saved() || window.gap->cause == format::Gap::MISSING) << window.steps.first;
 }
 
+// A ring without ticks says which steps it has dropped, and so many would need no census.
+TEST(Outage, ThatNeverEndsIsNotBlamedOnARingThatDropsThousandsOfSteps) {
+  Scenario scenario = rows_on_two_hosts(6000);
+  scenario.settings.deadline_seconds = 20;
+  scenario.settings.waits_while_rings_last = false;
+  scenario.step_time = 10ms;
+  scenario.ring_rows = 400;
+  scenario.adapt = [](Program& program) { program.stays[1] = {Stay::End::kLost, 10s}; };
+  NamedRun run(0, scenario);
+  EXPECT_GT(run.finish().gap_steps, 2000);
+  const query::Trace trace = run.trace();
+  EXPECT_TRUE(std::ranges::all_of(trace.windows(), [](const query::Window& window) {
+    return window.saved() || window.gap->cause == format::Gap::MISSING;
+  }));
+}
+
+// Only the other aggregators remember that the job seemed over.
+TEST(Outage, OfTheRootAndTwoStoresLeavesNoRunOpenThatHasLostAHost) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = plain_scenario(2, 2);
+    scenario.phases = {{Gait::kEqual, 20s}};
+    scenario.aggregators = 3;
+    scenario.settings.tile_ranks = 1;
+    scenario.settings.deadline_seconds = 40;
+    scenario.adapt = [](Program& program) {
+      program.stays = {{Stay::End::kGivenBack, 1s}, {Stay::End::kLost, 18s}};
+    };
+    NamedRun run(seed, scenario);
+    run.world.run_until(35s);
+    run.deployment.root()->crash(2s + 1s * seed);
+    run.deployment.stores[0]->crash(14s);
+    run.deployment.stores[1]->crash(14s);
+    EXPECT_TRUE(run.world.run_until(130s, [&] { return run.deployment.run_history.ended(); }));
+  }
+}
+
 TEST(Outage, ThatLeavesALastGapDoesNotShortenTheRun) {
   Scenario scenario = plain_scenario(1, 1);
   scenario.phases = {{Gait::kEqual, 20s}};

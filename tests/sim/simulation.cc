@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/copy_watch.h"
 #include "sim/fault_watch.h"
 #include "sim/nemesis.h"
 #include "sim/segment_faults.h"
@@ -128,6 +129,7 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   Deployment deployment(world, scenario);
   deployment.rivals_active = !scenario.is_timed();
   const FaultWatch watch(world, deployment.cluster.run);
+  const CopyWatch copies(deployment);
   if (scenario.rough) roughen(deployment);
   if (chosen.segments) start_segment_faults(deployment);
   if (sabotage.at_start) sabotage.at_start(deployment);
@@ -146,6 +148,7 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
       faults.run_clock_jumped_at = std::min(faults.run_clock_jumped_at, keeper->first_jump_at());
   }
   outcome.counts = check_trace(trace, scenario, deployment.application, faults);
+  copies.check(trace, scenario.storm);
   outcome.digest = world.digest();
   return outcome;
 }

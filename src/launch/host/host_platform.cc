@@ -309,10 +309,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     flags.push_back(ranks_beside_flag(launch));
     append(flags, rack_flags(launch));
     flags = join(flags, {"--rows", rows_folders_of(launch).front()});
-    if (!launch.lasting_stores()) {
-      const std::string name = fmt::format("aggregator{}.{}", duty.index, duty.generation);
-      flags = join(flags, {"--heard-rows", folder.heard_rows() / name});
-    }
+    if (!launch.lasting_stores()) flags = join(flags, {"--heard-rows", folder.heard_rows()});
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());

@@ -1,6 +1,7 @@
 // What a leaf knows about one process: its life, and how far its rows have come. Plain data.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -60,6 +61,8 @@ struct HeardProcess {
   // Its rows.
   uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
   uint64_t recorded = 0;
+  uint64_t sealed_until = 0;                 // Its rows below are in a heard segment too.
+  std::shared_ptr<const wire::Offer> offer;  // Until a step is settled.
   uint64_t dropped_until = 0;
   uint64_t freed_until = 0;        // For stores that have lost those steps since.
   std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
@@ -81,6 +84,7 @@ struct HeardProcess {
     return table && open_region < table->size() ? &(*table)[open_region] : nullptr;
   }
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
+  uint64_t end_of_rows() const { return std::min(next_step, recorded); }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   ProcessState how() const { return static_cast<ProcessState>(state); }
   bool broke_off() const { return laggard::broke_off(how()); }

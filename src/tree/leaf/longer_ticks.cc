@@ -3,40 +3,14 @@
 
 #include <algorithm>
 
+#include "tree/leaf/row_sum.h"
 #include "tree/leaf/tile_buffer.h"
 
 namespace laggard::tree {
-namespace {
-
-// One rank's row of a longer tick, in the making.
-struct RowSum {
-  RowHeader header{};
-  std::vector<int64_t> ns{};
-
-  void add(Slab slab, uint32_t row) {
-    ns.resize(std::max<size_t>(ns.size(), slab.field(Field::kRegions).at(row)));
-    for (size_t region = 0; region < std::min<size_t>(ns.size(), slab.regions()); ++region)
-      ns[region] += slab.values(region).at(row);
-    header.label = slab.field(Field::kLabel).at(row);
-    header.end_unix_ns = slab.field(Field::kEndUnixNs).at(row);
-    header.wall_ns += slab.field(Field::kWallNs).at(row);
-    header.unbalanced += slab.field(Field::kUnbalanced).at(row);
-  }
-
-  void append_to(std::string& rows) {
-    header.regions = static_cast<uint16_t>(ns.size());
-    header.value_bytes = sizeof(int64_t);
-    rows.append(reinterpret_cast<const char*>(&header), sizeof header);
-    rows.append(reinterpret_cast<const char*>(ns.data()), ns.size() * sizeof(int64_t));
-  }
-};
-
-}  // namespace
 
 // What the roll says of ranks is told again, since that is in the schedule's terms too.
-TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
-  TileRanks longer(ranks_, plan, plan.schedule());
-  const Schedule& next = longer.schedule_;
+TileRanks TileRanks::with_longer_ticks(const Plan& plan, const Schedule& next) const {
+  TileRanks longer(ranks_, plan, next);
   for (size_t place = 0; place < processes_.size(); ++place) {
     const HeardProcess& before = processes_[place];
     const bool runs = before.state == wire::Rows::RUNNING;
@@ -46,6 +20,8 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
     HeardProcess& process = longer.processes_[place] = before;
     process.listed = HeardProcess::Listed::kNot;
     process.next_step = longer.released_;
+    process.sealed_until = 0;
+    process.offer.reset();
     process.recorded =
         runs ? next.steps_at(schedule_.mark_of(before.recorded))
              : next.steps_of_ended({before.end->own_steps(), before.end->ns()}, true, true);
@@ -74,11 +50,12 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
   return longer;
 }
 
-std::optional<TileBuffer> TileBuffer::with_longer_ticks(const Plan& plan) const {
-  const Schedule &shorter = lives_.schedule(), longer = plan.schedule();
+std::optional<TileBuffer> TileBuffer::with_longer_ticks(const Plan& plan,
+                                                        const Schedule& longer) const {
+  const Schedule& shorter = lives_.schedule();
   if (!adds_up_to(shorter, longer) || released() > longer.first_step) return std::nullopt;
-  TileBuffer tile(ranks(), plan);
-  tile.lives_ = lives_.with_longer_ticks(plan);
+  TileBuffer tile(ranks(), plan, longer);
+  tile.lives_ = lives_.with_longer_ticks(plan, longer);
   const auto short_step = [&](uint64_t step) {
     return step == longer.first_step ? step : shorter.steps_at(longer.mark_of(step));
   };
@@ -95,6 +72,7 @@ bool TileBuffer::add_up(uint64_t step, const TileBuffer& shorter, StepRange shor
   std::string rows;
   std::vector<size_t> starts;
   std::vector<uint32_t> places;
+  std::vector<int64_t> ns;
   for (uint32_t place = 0; place < ranks().count; ++place) {
     const HeardProcess& before = shorter.lives_.processes()[place];
     const HeardProcess& process = lives_.processes()[place];
@@ -103,15 +81,14 @@ bool TileBuffer::add_up(uint64_t step, const TileBuffer& shorter, StepRange shor
     if (process.next_step != step || step >= process.recorded || before.next_step < end) continue;
     RowSum sum;
     uint64_t next = short_steps.first;
-    for (; next < end && shorter.slots_[shorter.slot_of(next) + place].slab; ++next) {
-      const Slot& slot = shorter.slots_[shorter.slot_of(next) + place];
-      sum.add(slot.slab, slot.row);
+    for (; next < end && shorter.slot(next, place).slab; ++next) {
+      const RowHeader header = shorter.slot(next, place).read(ns);
+      sum.add(header, ns);
     }
-    if (next != end || std::ranges::any_of(sum.ns, [](int64_t ns) { return ns > kMaxStepNs; }))
-      continue;
+    if (next != end || sum.passes_limit()) continue;
     starts.push_back(rows.size());
     places.push_back(place);
-    sum.append_to(rows);
+    sum.append_to(rows, step);
   }
 
   std::string slabs;

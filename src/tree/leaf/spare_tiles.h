@@ -1,6 +1,6 @@
-// Rows that no leaf works on now, but that may be the only copies once a host is lost: those of
-// hosts that run their own tile's leaf, which this aggregator would inherit, and those of the
-// plan's fallback. One thread.
+// Rows that no leaf here works on now, but that may be the only copies once a host is lost: those
+// that agents send to a tile's heir, the ticks of a standby, and all that a leaf had when its tile
+// moved or the schedule changed. They stay for as long as they may yet be saved. One thread.
 #pragma once
 
 #include <map>
@@ -17,19 +17,20 @@ class SpareTiles {
   void take(wire::Rows rows, const Plan& plan, net::Time now, wire::Credit& credit);
   // The same for the ticks of the plan's standby. Returns whether it now has all up to their end.
   bool take_standby(uint32_t tile, wire::Rows rows, const Plan& plan, net::Time now);
-  // Takes the rows of a leaf whose schedule is no longer the plan's. Call follow() next.
+  // Takes the rows of a leaf that has moved away, or whose schedule is no longer the plan's. Call
+  // follow() next.
   void keep(uint32_t tile, TileBuffer rows) { tiles_.emplace(tile, std::move(rows)); }
   // Adds rows up to longer ticks, and frees what is settled or can no longer be saved.
-  void follow(const Plan& plan);
+  void follow(const Plan& plan, net::Time now);
   // For a new leaf. It is empty if no rows were kept for that tile by the plan's schedule.
   TileBuffer take_over(uint32_t tile, const Plan& plan);
-  const Tiles& all() const { return tiles_; }
+  Tiles& all() { return tiles_; }
 
  private:
   // Makes an empty one if there is none.
   Tiles::iterator find(uint32_t tile, const Plan& plan, const Schedule& schedule);
 
-  Tiles tiles_;  // For each tile, at most one by the plan's schedule and one by its fallback.
+  Tiles tiles_;
 };
 
 }  // namespace laggard::tree

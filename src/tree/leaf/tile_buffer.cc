@@ -128,6 +128,24 @@ void TileBuffer::release(uint64_t step) {
   std::erase_if(parcels_, [&](const Parcel& parcel) { return parcel.end_step <= step; });
 }
 
+StepRange TileBuffer::held_steps() const {
+  uint64_t end = released();
+  for (const HeardProcess& process : lives_.processes()) end = std::max(end, process.end_of_rows());
+  return {released(), end - released()};
+}
+
+RowHeader TileBuffer::Slot::read(std::vector<int64_t>& ns) const {
+  ns.assign(slab.field(Field::kRegions).at(row), 0);
+  for (size_t region = 0; region < std::min<size_t>(ns.size(), slab.regions()); ++region)
+    ns[region] = slab.values(region).at(row);
+  RowHeader header{};
+  header.label = slab.field(Field::kLabel).at(row);
+  header.end_unix_ns = slab.field(Field::kEndUnixNs).at(row);
+  header.wall_ns = slab.field(Field::kWallNs).at(row);
+  header.unbalanced = slab.field(Field::kUnbalanced).at(row);
+  return header;
+}
+
 std::optional<TileView> TileBuffer::view(StepRange steps) const {
   const bool is_held = steps.first >= released() && steps.first <= kNever &&
                        steps.count <= kMaxWideBlockSteps &&

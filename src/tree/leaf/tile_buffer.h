@@ -1,4 +1,4 @@
-// A leaf's cache of unsettled rows, as they came off the wire. Each has one (rank, step) slot, so a
+// A tile's unsettled rows, as they came off the wire. Each has one (rank, step) slot, so a
 // resend changes nothing. One thread; a TileView may go to another.
 #pragma once
 
@@ -36,13 +36,21 @@ struct TileView {
 
 class TileBuffer {
  public:
+  struct Slot {
+    // Returns the row without its step, and puts its values into `ns`.
+    RowHeader read(std::vector<int64_t>& ns) const;
+
+    Slab slab;  // None if there is no row.
+    uint32_t row = 0;
+  };
+
   TileBuffer(RankRange ranks, const Plan& plan) : TileBuffer(ranks, plan, plan.schedule()) {}
   TileBuffer(RankRange ranks, const Plan& plan, const Schedule& schedule);
 
   // Whether its rows are of any use under `plan`.
   bool suits(const Plan& plan) const { return lives_.schedule() == plan.schedule(); }
-  // Its rows added up to the ticks of `plan`. Empty unless those are made of whole ones of its own.
-  std::optional<TileBuffer> with_longer_ticks(const Plan& plan) const;
+  // Its rows added up to `longer` ticks. Empty unless those are made of whole ones of its own.
+  std::optional<TileBuffer> with_longer_ticks(const Plan& plan, const Schedule& longer) const;
   // It never narrows, so that no row has to be asked for again.
   void widen_credit(uint64_t steps);
 
@@ -52,10 +60,15 @@ class TileBuffer {
   // As in TileRanks.
   void admit_only(const wire::Opening& opening) { lives_.admit_only(opening); }
   void take_roll(const format::Roll& roll);
+  void note_sealed(uint32_t place) { lives_.note_sealed(place); }
 
   const TileRanks& lives() const { return lives_; }
   RankRange ranks() const { return lives_.ranks(); }
   uint64_t released() const { return lives_.released(); }
+  // Those for which some rank has a row here.
+  StepRange held_steps() const;
+  // Of a step that is held.
+  const Slot& slot(uint64_t step, uint32_t place) const { return slots_[slot_of(step) + place]; }
   // Empty unless `steps` is none, or a block's worth within the credit.
   std::optional<TileView> view(StepRange steps) const;
 
@@ -63,10 +76,6 @@ class TileBuffer {
   struct Parcel {
     std::shared_ptr<const std::string> data;
     uint64_t end_step = 0;
-  };
-  struct Slot {
-    Slab slab;  // None if there is no row.
-    uint32_t row = 0;
   };
 
   // `senders` has each batch's process, or null.

@@ -89,7 +89,12 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     } else if (batch.table() < tables.size()) {
       const auto& table = tables[batch.table()];
       if (!process->table || table->size() >= process->table->size()) process->table = table;
-      process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
+      if (!rows.is_copy())
+        process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
+    }
+    if (rows.is_copy()) {
+      hear_copy(rows, batch, *process);
+      continue;
     }
     process->heard_at = now;
     process->was_heard_from_segment = rows.serial() == kSerialOfSegments;
@@ -103,8 +108,22 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     flush_asked_ns_ = std::max(flush_asked_ns_, rows.flush_asked_ns());
     hear_life(batch, *process);
   }
-  if (!senders.empty() && senders.front()) hear_agent(rows, now);
+  if (!senders.empty() && senders.front() && !rows.is_copy()) hear_agent(rows, now);
   return senders;
+}
+
+// What an agent has said here is at least as new, unless the copy has the rank's end.
+void TileRanks::hear_copy(const wire::Rows& rows, const wire::Rows::Batch& batch,
+                          HeardProcess& process) {
+  if (batch.steps() > 0) process.sealed_until = batch.first_step() + batch.steps();
+  if (rows.has_offer()) process.offer = std::make_shared<const wire::Offer>(rows.offer());
+  if (process.ring_rows == 0) process.ring_rows = rows.ring_rows();
+  may_drop_ |= rows.may_drop();
+  if (!process.end && (!process.observation || batch.has_ending())) {
+    hear_life(batch, process);
+  } else if (process.state == wire::Rows::RUNNING) {
+    process.recorded = std::clamp(batch.recorded(), process.recorded, kNever - 1);
+  }
 }
 
 void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const {
@@ -210,6 +229,7 @@ void TileRanks::release(uint64_t step) {
   released_ = step;
   for (HeardProcess& process : processes_) {
     process.next_step = std::max(process.next_step, step);
+    process.offer.reset();
     process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));
   }
 }
@@ -267,6 +287,7 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
 wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
   wire::Progress progress;
   progress.set_complete(kNever);
+  progress.set_reachable(kNever);
   for (uint32_t rank = ranks_.first; const HeardProcess& process : processes_) {
     const RankRange own{rank++, 1};
     const bool owes_tail =
@@ -292,6 +313,12 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
       if (lacks_agent && process.listed == Listed::kNot) progress.set_has_only_word_of_end(true);
     }
     if (owes) add_holding(progress, process.next_step, own);
+    if (owes && (runs || !in_touch)) {
+      const uint64_t in_ring = in_touch && !process.was_heard_from_segment ? process.recorded : 0;
+      progress.set_reachable(std::min(progress.reachable(), std::max(process.next_step, in_ring)));
+    }
+    if (owes && !in_touch && process.offer && process.next_step == released_)
+      *progress.mutable_offer() = *process.offer;
     if (process.dropped_until > released_ && process.freed_until <= released_)
       add_dropping(progress, process.dropped_until, own);
     progress.set_freed_until(std::max(progress.freed_until(), process.freed_until));

@@ -27,8 +27,9 @@ class TileRanks {
   // From now on, rings that were opened at other times have no rank here.
   void admit_only(const wire::Opening& opening) { opening_ = opening; }
   void release(uint64_t step);
-  // The same lives under the longer ticks of `plan`, with no rows yet. See longer_ticks.cc.
-  TileRanks with_longer_ticks(const Plan& plan) const;
+  // The same lives under the longer ticks of `next`, with no rows yet. See longer_ticks.cc.
+  TileRanks with_longer_ticks(const Plan& plan, const Schedule& next) const;
+  void note_sealed(uint32_t place) { processes_[place].sealed_until = processes_[place].next_step; }
   void note_row(uint32_t place) { ++processes_[place].next_step; }
   // The places whose rows are void since the last call: their rank has gone to another ring, or is
   // listed as gone.
@@ -55,6 +56,7 @@ class TileRanks {
                       const std::shared_ptr<const std::string>& host);
   bool is_stranger(int64_t opened_unix_ns) const;
   void forget(uint32_t place);
+  void hear_copy(const wire::Rows& rows, const wire::Rows::Batch& batch, HeardProcess& process);
   void hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const;
   // The end of the ticks that begin before that time. Zero if the schedule has none.
   uint64_t ticks_through(int64_t ns) const;

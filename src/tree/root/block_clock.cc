@@ -33,6 +33,7 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
       std::min(progress.complete(), recorded) > std::max(at_.most_whole, at_.settled);
   if (moves_on) hangs_.note_step(at_, progress, now);
   patience_.observe(at_, progress, moves_on, now);
+  if (progress.silent() > before.silent()) at_.copies_sought_at = now;
   if (recorded > before.recorded()) at_.sightings.note(recorded, now);
 
   const bool may_drop = before.may_drop() || progress.may_drop();  // A new leaf has yet to hear.

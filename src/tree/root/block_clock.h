@@ -29,6 +29,7 @@ class BlockClock {
 
   void observe(const wire::Progress& progress, net::Time now);
   void set_resting(bool is_resting) { at_.is_resting = is_resting; }
+  void note_copies_under_way(net::Time now) { at_.copies_sought_at = now; }
   void note_stopping_aggregator(net::Time now) { heard_of_stop_at_ = now; }
   // `laggard run` kills the aggregators of a run that cannot end, without a request to stop.
   void set_supervised(bool is_supervised) { is_supervised_ = is_supervised; }
@@ -60,7 +61,7 @@ class BlockClock {
   bool is_hurrying() const { return flush_wishes_.is_pending(at_) || hangs_.wants_ticks(at_); }
   bool run_is_over(net::Time now) const { return patience_.run_is_over(at_, now); }
   uint64_t overdue_end(net::Time now) const {
-    return patience_.overdue_end(at_, full_block_steps(), now);
+    return at_.awaits_rows(now) ? 0 : patience_.overdue_end(at_, full_block_steps(), now);
   }
   // A run is also over if all ranks have ended, though rows that they owe may be on their way.
   bool gives_up_last_rows(net::Time now) const {

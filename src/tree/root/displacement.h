@@ -7,9 +7,7 @@
 namespace laggard::tree {
 
 // Sets `plan.displaced`, given its tiling, root and absent aggregators. A tile that `before` had
-// displaced stays with its owner, which may have the only copy of a lost host's rows. If the root
-// of both plans has restarted between them, it has lost such copies.
-void displace_leaves(wire::Plan& plan, const net::Cluster& cluster, const Plan& before,
-                     bool root_has_restarted);
+// displaced stays with its owner, since a move has all its rows sent again.
+void displace_leaves(wire::Plan& plan, const net::Cluster& cluster, const Plan& before);
 
 }  // namespace laggard::tree

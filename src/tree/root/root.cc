@@ -39,7 +39,7 @@ constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
 Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const Plan& known, bool follows_rival, bool has_restarted)
+           const Plan& known, bool follows_rival)
     : io_(io),
       outbox_(outbox),
       log_(log),
@@ -51,7 +51,6 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       settings_(settings),
       known_(known),
       found_a_tree_(known.has_tree()),
-      has_restarted_(has_restarted),
       announced_at_(io.now()),
       elected_at_(io.now()),
       guest_waits_until_(io.now() + kReconnection),
@@ -67,7 +66,6 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       liveness_.expect_failure(index);
   }
   read_log();
-  has_restarted_ &= header_.has_value();
   clock_.keeper().resume(known.wire(), ledger_.next_step());
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
@@ -204,7 +202,6 @@ void Root::advance() {
     update_owners(true);
   }
   if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
-  save_copies_before_leaving();
   // Until a step is saved, nothing tells a guest's ranks from those of the job that began the run.
   if (is_guest() && !ledger_.placement_saved() && io_.now() < guest_waits_until_) return;
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
@@ -242,25 +239,14 @@ bool Root::is_calm() const {
   return is_idle() && (!header_ || tree::is_calm(clock_, io_.now()));
 }
 
-// A leaf may have the only copy of the rows of a silent host, which may be lost.
-bool Root::keeps_rows_of_silent() const {
-  return clock_.progress().silent() > 0 && clock_.progress().silent_from() > ledger_.next_step();
-}
-
-// Half of the aggregators may have gone with those hosts, and a successor would move the leaves.
-void Root::save_copies_before_leaving() {
-  if (!keeps_rows_of_silent() || !hears_too_few()) return saves_copies_until_.reset();
-  if (saves_copies_until_) return;
-  saves_copies_until_ = io_.now() + kStall;
-  clock_.flush_wishes().insist_on(clock_.progress().complete());
+const wire::Ranks* Root::missed_ranks() const {
+  return misses_ranks() && io_.now() - announced_at_ >= kWaking ? &clock_.progress().silent_ranks()
+                                                                : nullptr;
 }
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  const bool keeps_fallback = clock_.progress().silent() > 0 && plan_.has_fallback() &&
-                              plan_.fallback().first_step() == ledger_.next_step();
-  const bool good_moment = !job_ && !keeps_rows_of_silent() && !keeps_fallback &&
-                           (just_settled || has_time_for_moves(clock_, io_.now()));
+  const bool good_moment = !job_ && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
@@ -274,7 +260,7 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
-  displace_leaves(plan_, cluster_, known_, std::exchange(has_restarted_, false));
+  displace_leaves(plan_, cluster_, known_);
   announce_new_plan();
 }
 
@@ -336,7 +322,9 @@ void Root::start_next() {
     append_lost_ends();
   } else if (footing_ && !plan_.has_footing()) {
     append_footing(*footing_);
-  } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
+  } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps &&
+             (!misses_ranks() || progress.silent_from() > ledger_.next_step())) {
+    // While a silent rank lacks these steps too, no larger ring may have saved them.
     append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
   } else if (const uint64_t end = exhausted_ || !leaves_know_roll() ? 0 : clock_.unheard_end(now);
              end >= ledger_.next_step() + kLongGapSteps) {
@@ -619,6 +607,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
     propose_footing(footing_for(reply.wanted_footing()));
   if (reply.ranks() != 0 || reply.needs_clock()) note_need_of_clock();
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
+  if (reply.has_copies_under_way()) clock_.note_copies_under_way(io_.now());
   if (reply.flush_asked_ns() != 0) clock_.note_stopping_aggregator(io_.now());
   clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
@@ -686,23 +675,7 @@ bool Root::is_guest() const {
 
 bool Root::is_fruitless() const { return jobs_undone_ > kMostJobsUndone && !appending_; }
 
-// The absent aggregators are several, and may have been lost with one host or rack.
-bool Root::misses_one_place() const {
-  const auto& absent = plan_.absent();
-  return absent.size() > 1 && std::ranges::all_of(absent, [&](uint32_t index) {
-           return cluster_.are_in_two_racks(absent[0], plan_.root())
-                      ? !cluster_.are_in_two_racks(absent[0], index)
-                      : share_a_host(cluster_.aggregators[absent[0]], cluster_.aggregators[index]);
-         });
-}
-
 bool Root::is_isolated() const {
-  // Until the other agents have found the heirs, nothing shows that those have copies.
-  if (misses_one_place() && io_.now() - announced_at_ < kBeat + kOverdue) return false;
-  return hears_too_few() && io_.now() >= saves_copies_until_.value_or(net::kAtOnce);
-}
-
-bool Root::hears_too_few() const {
   // It has just taken over from the other half, and its neighbours would leave the turn to those.
   const auto is_here = std::bind_front(share_a_host, cluster_.aggregators[plan_.root()]);
   if (found_a_tree_ && io_.now() - elected_at_ < kStall &&

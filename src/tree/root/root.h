@@ -21,7 +21,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // `known` is its aggregator's plan, which follows this root's.
   Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
        const net::Cluster& cluster, const RunSettings& settings, uint32_t self, const Plan& known,
-       bool follows_rival, bool has_restarted = false);
+       bool follows_rival);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
@@ -38,6 +38,8 @@ class Root : public std::enable_shared_from_this<Root> {
   uint64_t last_wave() const { return clock_.progress().heartbeat(); }
   const wire::Plan& plan() const { return plan_; }
   bool misses_ranks() const { return clock_.progress().silent() > 0; }
+  // Null if none is silent, or a new plan may not have been heard yet.
+  const wire::Ranks* missed_ranks() const;
   bool leaves_know_roll() const { return leaves_roll_ == roll_digest_; }
   const format::Ledger& ledger() const { return ledger_; }
   // Whether the roll has changed since the last call.
@@ -106,10 +108,6 @@ class Root : public std::enable_shared_from_this<Root> {
   void append_header();
   void end_run();
   void append_end();
-  bool keeps_rows_of_silent() const;
-  bool hears_too_few() const;
-  bool misses_one_place() const;
-  void save_copies_before_leaving();
   void append(const format::Manifest& manifest, std::string body = {});
   format::Manifest manifest_at(uint64_t next_step) const;
 
@@ -124,8 +122,6 @@ class Root : public std::enable_shared_from_this<Root> {
   const RunSettings settings_;
   const Plan& known_;
   const bool found_a_tree_;  // Then an earlier root has saved a header.
-  bool
-      has_restarted_;  // It follows an earlier process of its own aggregator. Until its first plan.
   wire::Plan plan_;
   net::Time announced_at_;
   const net::Time elected_at_;
@@ -164,7 +160,6 @@ class Root : public std::enable_shared_from_this<Root> {
   std::optional<Span> short_of_memory_;  // When aggregators said so, since the last saved step.
   BlockTimes times_;
   std::optional<net::Time> retry_at_;
-  std::optional<net::Time> saves_copies_until_;  // It does not count as isolated until then.
 };
 
 }  // namespace laggard::tree

@@ -94,6 +94,18 @@ void ScheduleKeeper::review_standby(const Situation& at, net::Time now) {
   }
 }
 
+// It is tried once, and only if the schedule that the run has leads no further.
+std::optional<Schedule> ScheduleKeeper::offered(const Situation& at) const {
+  if (!at.progress.has_offer() || tried_offer_at_ == at.settled ||
+      std::min(at.progress.complete(), at.progress.recorded()) > at.settled)
+    return std::nullopt;
+  const Schedule offer = schedule_of(at.progress.offer().schedule());
+  const bool follows_log = offer.first_step == at.settled || offer == saved_schedule_;
+  return follows_log && offer != schedule_ && !(offer.by_clock() && some_keep_steps_)
+             ? std::optional(offer)
+             : std::nullopt;
+}
+
 Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   const bool has_whole_steps =
       std::min(at.progress.complete(), at.progress.recorded()) > at.settled;
@@ -122,6 +134,11 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
     rescue_ = Rescue{fallback_->whole_end, now + kSettling,
                      has_steps ? std::optional(schedule_) : std::nullopt};
     return {fallback_->schedule};
+  }
+  if (const std::optional<Schedule> offer = offered(at); offer && at.gives_up_on_rows) {
+    tried_offer_at_ = at.settled;
+    rescue_ = Rescue{at.progress.offer().whole_end(), now + kSettling, schedule_};
+    return {offer};
   }
   const Advice advice =
       some_keep_steps_ && !schedule_.by_clock() ? Advice() : advise(schedule_, at);

@@ -5,6 +5,7 @@
 // before stays as a *fallback*, and if some rank stays silent, the run goes back to it for as long
 // as it takes to save the steps that were whole. While the run waits for a step that may never
 // come, the fallback is a *standby* of ticks, which is used only if rows are about to be given up.
+// Last of all, it tries any schedule that a leaf *offers* for the sake of a sealed copy.
 // One thread.
 #pragma once
 
@@ -64,6 +65,7 @@ class ScheduleKeeper {
   bool has_more_in_standby(const Situation& at) const;
   bool must_keep_standby(const Situation& at);
   void review_standby(const Situation& at, net::Time now);
+  std::optional<Schedule> offered(const Situation& at) const;
   Advice choose(const Situation& at, net::Time now);
   void change_to(const Schedule& next, const Situation& at);
 
@@ -78,6 +80,7 @@ class ScheduleKeeper {
   int64_t standby_is_sent_ns_ = 0;  // An agent that reports from then on has sent the standby.
   std::optional<uint64_t> fell_back_at_;      // If the last change was to the fallback.
   std::optional<uint64_t> tried_standby_at_;  // Where the run last fell back to a standby.
+  std::optional<uint64_t> tried_offer_at_;
   int64_t elapsed_ns_ = 0;
   int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.

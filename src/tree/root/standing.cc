@@ -34,4 +34,11 @@ uint64_t Sightings::seen_by(net::Time time) const {
   return newer == sightings_.begin() ? 0 : std::prev(newer)->recorded;
 }
 
+// A holder that has reported last needs a moment to get its copy to the stores, and the tile's
+// owner asks those each second.
+bool Standing::awaits_rows(net::Time now) const {
+  return std::min(progress.reachable(), progress.recorded()) > std::max(whole_end(), settled) ||
+         (progress.silent() > 0 && copies_sought_at > now - kSilence);
+}
+
 }  // namespace laggard::tree

@@ -42,9 +42,14 @@ struct Standing {
   Sightings sightings;
   bool is_in_debt = false;  // The budget's pace has no room for another record like the last.
   bool is_resting = false;  // Or has just rested, so that `progress` may be a long beat old.
+  // When more ranks last fell silent, or an aggregator had copies of their rows under way.
+  net::Time copies_sought_at = net::kAtOnce;
 
   // `complete` alone also rises when a gap is marked.
   uint64_t whole_end() const { return std::min(progress.complete(), progress.recorded()); }
+  // Whether rows exist, or may, that would make further steps whole: in rings that are in touch, or
+  // as copies in aggregators. No step is given up meanwhile.
+  bool awaits_rows(net::Time now) const;
 };
 
 }  // namespace laggard::tree
