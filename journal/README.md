@@ -115,6 +115,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [crews](crews.md): The coordinator hears foremen, and a move goes only to the hosts that it concerns.
 - [smaller-plumbing](smaller-plumbing.md): What the launcher, the stores and the commands could do without.
 - [scaling](scaling.md): What grew with the ranks on one machine.
+- [where-the-time-goes](where-the-time-goes.md): The main job on 275 machines takes nine times its limit, since they wait for one block at a time.
 - [real-machines](real-machines.md): What up to 1,000 machines added.
 - [pipeline-speed](pipeline-speed.md): Where an unpaced run's time goes.
 - [measuring-releases](measuring-releases.md): What each release cost.
