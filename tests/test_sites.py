@@ -143,9 +143,19 @@ def test_a_run_needs_neither_locks_nor_links_nor_fresh_lookups(laggard, awkward,
     assert (tmp_path / "t.lag").read_bytes() == trace and not list(tmp_path.glob("laggard-draft-*"))
 
 
+def test_a_store_on_a_hosts_own_disk_restarts_whatever_the_host_was_called(stores, tmp_path):
+    stores.await_three_copies()
+    stores.kill(0)
+    (tmp_path / "store0" / "lock-host").write_text("elsewhere")
+    stores.start(0)
+    stores.record("tide")
+    stores.await_three_copies()
+
+
 @unsanitized
-def test_without_locks_a_stores_folder_still_has_one_user(laggard, awkward, wait_until, tmp_path):
-    awkward("locks")
+@pytest.mark.parametrize("fault", ["locks", "local"])
+def test_without_locks_a_stores_folder_still_has_one_user(laggard, awkward, wait_until, tmp_path, fault):
+    awkward(fault)
     stores = Stores(laggard, wait_until)
     trace = stores.record("tide")
     stores.await_three_copies()

@@ -29,7 +29,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
-- [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
@@ -57,7 +56,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [sound_store_yields_to_its_own_fork](sound_store_yields_to_its_own_fork.md): A sound store sets its log aside after two others were taken for lost.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [step_that_ends_while_its_agent_stops_is_not_sealed](step_that_ends_while_its_agent_stops_is_not_sealed.md): A long step that ends while its agent stops is not sealed.
@@ -225,6 +223,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_step_keeps_a_stopping_agent_from_sealing](slow_step_keeps_a_stopping_agent_from_sealing.md): A slow step keeps a stopping agent from sealing.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
+- [sound_store_yields_to_its_own_fork](sound_store_yields_to_its_own_fork.md): A sound store sets its log aside after two others were taken for lost.
 - [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.
 - [stale_reservation_displaces_a_saved_run](stale_reservation_displaces_a_saved_run.md): An ended run vanishes after one lost disk, if an earlier job had asked for its name in vain.
 - [stale_segment_passes_for_a_hosts_last_rows](stale_segment_passes_for_a_hosts_last_rows.md): `close --rows` ends a run for good without a host's last rows, if its agent was once restarted in an outage.
@@ -505,6 +504,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waited for as long as a file of the tracer's hung.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
+- [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [interim_trace_lacks_whole_steps](interim_trace_lacks_whole_steps.md): The interim trace lacked the last seconds.

@@ -14,7 +14,7 @@ A seed's run changes with the code, so these may not repeat.
 | `--rough` 562204149 | The run is wrongly called interrupted | The product, with a deadline of 5 s. After all aggregators restarted, both agents held their rings back for 10 s, as they do when they doubt the run's clock, and the root gave up at that moment. The rows were kept for `close --out` |
 | `--rough` 562203855 and two more | The gap of an unseen death is too long | The checker, in the one that was traced: it missed a later death in the same gap. Corrected |
 | `--segments` 56000782 | The same | The checker: the gap is the run's last, and the 658 ms are those until another rank's death. Corrected |
-| `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md) |
+| `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md). Since mended |
 | `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart |
 | `--counts` 562401045 and ten more | Cells are missing | The checker, in those that were looked at: a tiny budget gives up a block's counts first, and says so, but it read them as zeros. Corrected |
 | `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before. Corrected |

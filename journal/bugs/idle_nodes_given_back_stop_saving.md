@@ -10,11 +10,9 @@ lists two lost stores as a failure, but this is plain use, of which docs/cluster
 **Cause** Spare hosts take the stores first, and Slurm kills the tracer on dropped nodes with SIGKILL. A store is
 replaced only while both others answer, and none is started again on its folder from another host.
 
-**Still open** Neither way was built. On long-lived stores [saving resumes](two_lost_spare_nodes_stop_saving_on_sound_stores.md).
+**Fix** [All spare hosts together get one store](../saved-records-stay.md#where-a-jobs-own-stores-go). To start a lost store on its folder
+from another host would need proof that the old one is dead, and a lock is none on NFS.
 
-| Option | What it needs |
-|---|---|
-| Start a lost store on its folder from another host | A store that can change its address and keep its votes, and proof that the old one is dead. A lock is none on NFS, where a cut-off host's lapses, and two stores on one folder could save two logs |
-| Put at most one store on spare hosts | Stores beside the ranks although the user has paid for spare hosts. The loss of two busy hosts would then take what it does not take today |
+**Left** With a single busy host, two of the three stores have to be on spare ones. The steps that are then lost are a marked gap.
 
-**Test** `launch/idle_nodes_given_back_stop_saving`, which is expected to fail.
+**Test** `launch/idle_nodes_given_back_stop_saving`.

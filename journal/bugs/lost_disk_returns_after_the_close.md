@@ -9,6 +9,6 @@ refused the run for good, and `runs` showed the other two as behind.
 
 **Fix.** A store that votes in a run that may lack records notes where, as `forked_after`. A starting store that is
 past that point, and has not heard of it, sets its log aside, where readers can still have its windows. If nothing was
-saved since the loss, its records come back instead.
+saved since the loss, its records come back instead. That now takes [proof](../saved-records-stay.md).
 
 **Test.** `tests/bugs/salvage/lost_disk_returns_after_the_close.py`, which failed before.

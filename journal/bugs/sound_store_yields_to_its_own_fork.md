@@ -14,12 +14,7 @@ the cluster's first two seconds, and the two others each crashed once.
 
 The second can also follow a true loss of two disks. The run then has `may_lack_records`, so the loss is marked.
 
-**Fix** None, and none was built.
+**Fix** A store sets its log aside [only on proof](../saved-records-stay.md) that it differs from its peers'. The first fault remains a
+false alarm in a cluster's first seconds, which marks the run as perhaps lacking windows and changes no record.
 
-| Option | Why not |
-|---|---|
-| A blank peer counts as lost only for the runs that it has not merged | It mends only the first fault, and leaves a true loss to be noticed by that peer alone |
-| A store yields only to a peer that has records past the fork | Such a record may be on its way to both peers, and the logs would then differ for good |
-| The leader tells of the fork with each record that it proposes | It should work, but changes the log's protocol. There was no time to test that |
-
-**Test** `simulation.open_seed_71004351`, which is expected to fail.
+**Test** `Fork.ASoundStoreKeepsItsLog` in `tests/sim/log_test.cc`, the model's world `false_alarm`, and the seed.

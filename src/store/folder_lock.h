@@ -1,8 +1,9 @@
 // Keeps two stores out of one data folder, and readers out of a running store's. One thread.
 //
-// It uses flock. On a file system without that, a store writes its host's name into the folder,
-// which keeps out other hosts until it exits cleanly, and binds a socket that is named after the
-// folder, which keeps out its own host for as long as it lives.
+// On a shared file system, flock may fail, and may also succeed on every host at once. So a store
+// also binds a socket that is named after the folder, which keeps out its own host for as long as
+// it lives. Unless the folder is on a host's own disk, it writes that host's name into it too,
+// which keeps out other hosts until it exits cleanly.
 #pragma once
 
 #include <filesystem>
@@ -27,7 +28,7 @@ class FolderLock {
  private:
   format::File file_;
   std::optional<format::File> socket_;
-  std::filesystem::path host_file_;  // Empty for a reader, and with flock.
+  std::filesystem::path host_file_;  // Empty unless it has written that.
 };
 
 }  // namespace laggard::store

@@ -315,6 +315,15 @@ struct Proposer::State {
     return phase == Phase::kLeading && quorum.two(lacks) && !quorum.any(std::not_fn(lacks));
   }
 
+  // Or one of those disks has come back, and its records with it.
+  bool log_has_grown() const {
+    return phase == Phase::kLeading && quorum.any([this](const Status& status) {
+      const Mark& committed = status.state().committed();
+      return status.state().may_lack_records() && committed.records() > chosen.records() &&
+             !(proposal && committed == proposal->mark);
+    });
+  }
+
   bool out_of_touch() const {
     const auto heard = [this](const Status& status) {
       const net::Time at = std::max(links[status.index()].heard_at,
@@ -383,7 +392,7 @@ struct Proposer::State {
   }
 
   void advance() {
-    if (phase > Phase::kPolling && (fenced() || log_is_cut())) lose();
+    if (phase > Phase::kPolling && (fenced() || log_is_cut() || log_has_grown())) lose();
     for (Phase before = Phase::kIdle; before < phase;) {
       before = phase;
       step();

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "model/check.h"
@@ -20,12 +19,6 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
   return {state.committed().records(), state.vote().epoch()};
 }
 
-// A copy that has more than the other had at a fork, and has not heard of that.
-bool is_past_fork(const RunState& copy, const RunState& other) {
-  return other.has_forked_after() && !copy.has_forked_after() &&
-         copy.committed().records() > other.forked_after() && copy.committed() != other.committed();
-}
-
 bool covers(const RunState& ours, const RunState& theirs) {
   return !are_of_different_logs(ours.committed(), theirs.committed()) &&
          ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
@@ -38,7 +31,11 @@ Replica::Replica(Context& context, std::string run, Owner& owner)
       run_(std::move(run)),
       owner_(owner),
       files_(context.disk, run_),
-      fetcher_(context.io, context.directory, context.options.index) {}
+      fetcher_(context.io, context.directory, context.options.index),
+      fork_(context, files_, [this] {
+        advance();
+        owner_.on_written(*this);
+      }) {}
 
 void Replica::load() {
   LoadedRun loaded = files_.load(context_.options.unreadable_state);
@@ -51,7 +48,7 @@ void Replica::load() {
   identity_ =
       had_records_ ? identity_digest(files_.identity().value_or("")) : state_.reserved_for();
   may_lack_records_ = state_.may_lack_records();
-  if (state_.has_forked_after()) forked_after_ = state_.forked_after();
+  fork_.start(state_);
   if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
   state_.clear_held();
   owner_.on_touched(*this);
@@ -141,9 +138,6 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
   if (!is_other_log(entry.state().committed()))
     promise_ = std::max(promise_, entry.state().promised());
   must_match_.at(peer) = entry;
-  if (had_records_ && !forked_after_ && is_past_fork(state_, entry.state()) &&
-      !is_other_log(entry.state().committed()))
-    words_of_fork_.at(peer) = entry.standing() == RunEntry::MERGED ? 2 : 1;
   if (entry.state().promised() == peers_promise_) peers_reservation_ = entry.state().reserved_for();
   a_peer_has_records_ |= records_with_vote(entry.state()) > 0;
   peers_identity_.at(peer) = std::max(entry.identity(), entry.state().reserved_for());
@@ -179,19 +173,33 @@ void Replica::note_lost_records() {
   chosen_ = state_.committed();
 }
 
-void Replica::learn_of_loss(const RunEntry& entry) {
+void Replica::learn_from(uint32_t peer, const RunEntry& entry, bool is_ready) {
   const RunState& theirs = entry.state();
   if (is_other_log(theirs.committed())) return;
   if (theirs.may_lack_records() && !may_lack_records_) note_lost_records();
-  if (entry.standing() == RunEntry::MERGED && theirs.has_forked_after() && !forked_after_ &&
-      !must_yield()) {
-    forked_after_ = theirs.forked_after();
-    rewrite_ = true;
-  }
+  // To have heard of a fork says that this log is on its right side, so that must be settled first.
+  const bool is_settled = is_ready || !had_records_;
+  if (is_settled && entry.standing() == RunEntry::MERGED && theirs.has_forked_after())
+    note_fork(theirs.forked_after());
+  if (is_ready) fork_.settle();
+  fork_.hear(peer, entry, state_.committed());
+  if (may_copy_from(entry, is_ready)) learn_chosen(theirs.committed());
 }
 
-bool Replica::has_replaced_records_of(const RunState& peers) const {
-  return is_past_fork(peers, state_);
+// A copy that is not merged may be that of a removed run, whose name a later one has taken. It may
+// also be a lost disk that has come back, and the third store may have gone on without its records.
+bool Replica::may_copy_from(const RunEntry& entry, bool is_ready) const {
+  if (entry.standing() != RunEntry::MERGING && entry.standing() != RunEntry::DISPUTED) return true;
+  return state_.committed().records() > 0 && !fork_.may_have_replaced(entry.state()) &&
+         (!is_ready || !may_lack_records_ || entry.offers_records());
+}
+
+// From now on it takes no records from a lost disk that has come back.
+void Replica::note_fork(uint64_t after) {
+  if (fork_.after()) return;
+  fork_.note(after);
+  chosen_ = state_.committed();
+  rewrite_ = true;
 }
 
 void Replica::note_held(uint32_t peer, const RunState& state) {
@@ -204,7 +212,8 @@ bool Replica::held_more(uint32_t peer, const RunState& state) const {
 
 bool Replica::recovered() const {
   return denial_.empty() && !hides_records() &&
-         std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
+         std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield() &&
+         fork_.verdict(state_.committed()) == Fork::Verdict::kStands;
 }
 
 bool Replica::is_level_with(const RunState& peers) const {
@@ -224,7 +233,7 @@ bool Replica::is_disputed() const {
 bool Replica::must_yield() const {
   if (std::ranges::count(never_had_any_, true) == 2 && peers_promise_ != 0) return true;
   if (had_records_ && identity_ != 0 && peers_agree_on_another_run()) return true;
-  if (std::reduce(words_of_fork_.begin(), words_of_fork_.end()) >= 2) return true;
+  if (fork_.verdict(state_.committed()) == Fork::Verdict::kReplaced) return true;
   const Mark* rival = nullptr;
   for (const std::optional<RunEntry>& owed : must_match_) {
     if (!owed || !is_other_log(owed->state().committed())) continue;
@@ -267,8 +276,7 @@ void Replica::set_aside() {
         never_had_any_ = {};
         may_lack_records_ = false;
         held_ = {};
-        forked_after_.reset();
-        words_of_fork_ = {};
+        fork_.start(state_);
         identity_ = std::ranges::max(std::exchange(peers_identity_, {}));
         copied_.reset();
         advance();
@@ -376,7 +384,9 @@ void Replica::drop_what_is_overtaken() {
   for (std::optional<RunEntry>& owed : must_match_) {
     if (owed && !owed->is_unread() && covers(state_, owed->state())) owed.reset();
   }
-  if (copied_ && copied_->from != state_.committed()) copied_.reset();
+  if (copied_ && (copied_->from != state_.committed() ||
+                  (fork_.after() && copied_->to.records() > chosen_.records())))
+    copied_.reset();
   if (!incoming_) return;
   const Vote& vote = incoming_->vote;
   const bool outvoted = std::pair(vote.mark().records() - 1, vote.epoch()) <= progress(state_);
@@ -390,6 +400,7 @@ bool Replica::can_vote() const {
 }
 
 void Replica::advance() {
+  fork_.advance(state_.committed());
   if (!writing_ && denial_.empty()) start_write();
   owner_.on_touched(*this);
 }
@@ -430,10 +441,9 @@ void Replica::start_write() {
     next.mutable_vote()->set_epoch(incoming_->vote.epoch());
     *next.mutable_vote()->mutable_mark() = mark;
     records = incoming_->record;
-    if (may_lack_records_ && !forked_after_ && !incoming_->inherited)
-      forked_after_ = state_.committed().records();
+    if (may_lack_records_ && !incoming_->inherited) note_fork(state_.committed().records());
   }
-  if (forked_after_) next.set_forked_after(*forked_after_);
+  if (fork_.after()) next.set_forked_after(*fork_.after());
   next.set_reserved_for(next.committed().records() == 0 ? identity_ : 0);
   write(next, records);
 }

@@ -11,6 +11,7 @@
 
 #include "store/context.h"
 #include "store/fetcher.h"
+#include "store/fork.h"
 #include "store/run_files.h"
 
 namespace laggard::store {
@@ -21,7 +22,7 @@ class Replica {
    public:
     // Any answer that the replica gives may now be another.
     virtual void on_touched(Replica& replica) = 0;
-    // Its state() has changed.
+    // Its state() has changed, or it may have recovered.
     virtual void on_written(Replica& replica) = 0;
     // Whether a write that no client waits for may begin.
     virtual bool has_idle_turn() const = 0;
@@ -83,10 +84,8 @@ class Replica {
   void note_lost_records();
   bool may_lack_records() const { return may_lack_records_; }
   bool owes_mark_of_loss() const { return may_lack_records_ && !state_.may_lack_records(); }
-  void learn_of_loss(const RunEntry& entry);
-  // For a peer that has just started: its disk is one of those, and others have taken the places
-  // of its last records.
-  bool has_replaced_records_of(const RunState& peers) const;
+  // Takes what a peer says of a loss, of a fork and of its commit mark. `is_ready` is as in Status.
+  void learn_from(uint32_t peer, const RunEntry& entry, bool is_ready);
   // What a peer holds, so that it shows if that one starts again with less.
   void note_held(uint32_t peer, const RunState& state);
   bool held_more(uint32_t peer, const RunState& state) const;
@@ -95,6 +94,7 @@ class Replica {
   uint64_t loaded_identity() const { return had_records_ ? identity_ : 0; }
   void rewrite_state();
   void describe(Status& status) const;
+  void describe_fork(RunEntry& entry) const { fork_.describe(state_.committed(), entry); }
   // Its last attempt to copy what it lacks came to nothing, or files that it needs are unread.
   bool finds_no_copy() const;
   std::string why_no_copy() const;
@@ -126,6 +126,8 @@ class Replica {
   bool awaits_unread_files() const;
   // Until a peer has given it a record, it cannot say that the run has none.
   bool hides_records() const { return was_unread_ && state_.committed().records() == 0; }
+  bool may_copy_from(const RunEntry& entry, bool is_ready) const;
+  void note_fork(uint64_t after);
   bool must_yield() const;
   bool peers_agree_on_another_run() const;
   void set_aside();
@@ -141,6 +143,7 @@ class Replica {
   Owner& owner_;
   RunFiles files_;
   Fetcher fetcher_;
+  Fork fork_;
 
   std::string denial_;
   bool was_unread_ = false;  // As in LoadedRun.
@@ -164,8 +167,6 @@ class Replica {
   bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
-  std::optional<uint64_t> forked_after_;
-  std::array<int, kStores> words_of_fork_{};  // A peer that has merged speaks for two.
   std::array<uint64_t, kStores> held_{};
   uint64_t identity_ = 0;
   std::array<uint64_t, kStores> peers_identity_{};

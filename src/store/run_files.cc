@@ -154,6 +154,16 @@ bool RunFiles::ends_at(const Mark& mark) const {
   }
 }
 
+bool RunFiles::contradicts(const Mark& mark) const {
+  if (ends_at(mark)) return false;
+  uint64_t offset = 0;
+  while (const auto header = header_at(offset)) {
+    if (header->index + 1 == mark.records()) return header->self != mark.chain();
+    offset += header->record_bytes();
+  }
+  return false;
+}
+
 std::optional<format::RecordHeader> RunFiles::header_if_readable(uint64_t offset) const {
   try {
     return header_at(offset);

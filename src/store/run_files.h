@@ -45,6 +45,9 @@ class RunFiles {
   std::string read_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   // Whether the record that ends at `mark` is that one, as far as can be read.
   bool ends_at(const Mark& mark) const;
+  // Whether the log has a sound header of another record in the place of the last one of `mark`.
+  // Damage proves nothing. The committed part must have at least as many records as `mark`.
+  bool contradicts(const Mark& mark) const;
   struct Damage {
     std::string bytes;
     Mark after;  // Only what follows() needs.

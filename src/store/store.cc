@@ -309,14 +309,8 @@ void Store::merge(const Gossip& gossip, Membership::Holdings holdings, bool is_p
     // Files that a peer may not open are the one lost disk that is allowed for, unless this is one.
     if (entry.is_unread() && !lost_disks_.may_include_own()) continue;
     Replica& replica = replicas_.find_or_add(entry.name());
-    // A copy that is not merged may be that of a removed run, whose name a later one has taken.
-    const bool is_merging =
-        entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
-    if (!is_merging || (replica.state().committed().records() > 0 &&
-                        !replica.has_replaced_records_of(entry.state())))
-      replica.learn_chosen(entry.state().committed());
+    replica.learn_from(peer, entry, ready(&replica));
     confirms ? replica.owe(peer, entry) : replica.renegotiate(peer, entry);
-    replica.learn_of_loss(entry);
     replica.advance();
     replicas_.note_level(peer, replica, replica.is_level_with(entry.state()));
   }
@@ -365,6 +359,7 @@ void Store::add_run(const Replica& replica, Gossip& gossip) const {
   *entry.mutable_state() = replica.state();
   entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
   if (!ready(&replica)) entry.set_identity(replica.loaded_identity());
+  replica.describe_fork(entry);
   entry.set_is_unread(!replica.denial().empty());
   entry.set_led(replica.led());
   entry.set_doubted(replica.doubted());

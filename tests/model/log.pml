@@ -10,7 +10,20 @@
  *
  * Roots. Term 1 is the first root's, term 2 the second's, and term 3 the first's again. They all
  * run at once. A record's value is the term that made it up.
+ *
+ * Forks, in worlds of one record. With FALSE_ALARM, store 1 believes that two disks were lost
+ * when they were not. With RETURNING_DISK they truly were, before the model begins: store 0 then
+ * restarts on its old disk, which has the lost record in the place of the one that the roots propose.
  */
+
+#ifndef FALSE_ALARM
+#define FALSE_ALARM 0
+#endif
+#ifndef RETURNING_DISK
+#define RETURNING_DISK 0
+#endif
+#define FORKS (FALSE_ALARM || RETURNING_DISK)
+#define LOST_VALUE 9
 
 #define STORES 3
 #define EACH(s) if :: s = 0 :: s = 1 :: s = 2 fi
@@ -24,6 +37,12 @@ typedef Store {
   byte vote_value;
   byte knows[STORES]; /* Incarnations. */
   byte awaits;        /* A bit for each peer that it has yet to merge from. */
+#if FORKS
+  bit forked;     /* It knows that some store has voted since the loss. */
+  bit has_loaded; /* It started with the record, and has yet to recover. */
+  byte said[STORES]; /* What each peer last said of itself since then. */
+  bit copies_lost_record;
+#endif
 };
 Store store[STORES];
 
@@ -38,15 +57,20 @@ byte promised_records; /* The most that a root has called saved or a reader has 
 
 hidden byte i, copies;
 
+#if FORKS
+#define READY(s) (store[s].awaits == 0 && !store[s].has_loaded)
+#else
 #define READY(s) (store[s].awaits == 0)
+#endif
 
 /* ---- What must always hold ---- */
 
 #define HOLDS(s, n) (store[s].committed >= (n))
+#define IS_RETURNING(s) (RETURNING_DISK && !READY(s))
 inline check() {
   /* No store commits anything but the one value chosen. */
   for (i : 0 .. STORES * RECORDS - 1) {
-    assert(!HOLDS(i / RECORDS, i % RECORDS + 1) ||
+    assert(!HOLDS(i / RECORDS, i % RECORDS + 1) || IS_RETURNING(i / RECORDS) ||
            store[i / RECORDS].log[i % RECORDS] == chosen[i % RECORDS])
   }
   /* What was saved or shown is on two disks, but for one that is being refilled. */
@@ -72,6 +96,15 @@ inline commit(s, value) {
 #define OFFER(s, term) (store[s].committed < RECORDS -> PROPOSED(term, store[s].committed) : 0)
 #define NEXT_CHOSEN(s) (store[s].committed < RECORDS -> chosen[store[s].committed] : 0)
 
+#if FORKS
+inline note_fork(s) {
+  store[s].forked = true;
+#ifndef NO_END_OF_COPY
+  store[s].copies_lost_record = false
+#endif
+}
+#endif
+
 inline hear_root(s, term) {
   if
   :: d_step { READY(s) && prepared[term] && term > store[s].promised -> store[s].promised = term }
@@ -83,10 +116,90 @@ inline hear_root(s, term) {
        store[s].promised = MAX(term, store[s].promised);
 #endif
        store[s].vote_term = term;
-       store[s].vote_value = OFFER(s, term)
+       store[s].vote_value = OFFER(s, term);
+#if FORKS
+       if :: RETURNING_DISK || s == 1 -> note_fork(s) :: else fi
+#endif
      }
   fi
 }
+
+#if FORKS
+/* What a store that starts with the record makes of its peers' words, as in src/store/fork.cc. */
+#define KNOWS_FORK 1
+#define LACKS 2   /* It has recovered, and does not hold this store's record even as a vote. */
+#define DIFFERS 4 /* It has committed another. */
+#define SAID(s, step, what) ((store[s].said[((s) + (step)) % STORES] & (what)) == (what))
+#define EITHER(s, what) (SAID(s, 1, what) || SAID(s, 2, what))
+#define BOTH(s, what) (SAID(s, 1, what) && SAID(s, 2, what))
+
+#if defined(NO_PROOF_OF_A_FORK)
+#define IS_PROVEN(s) EITHER(s, KNOWS_FORK)
+#elif defined(NO_COMPARISON)
+#define IS_PROVEN(s) BOTH(s, KNOWS_FORK | LACKS)
+#elif defined(NO_SECOND_WORD_OF_A_FORK)
+#define IS_PROVEN(s) (EITHER(s, DIFFERS) || (BOTH(s, LACKS) && EITHER(s, KNOWS_FORK)))
+#else
+#define IS_PROVEN(s) (EITHER(s, DIFFERS) || BOTH(s, KNOWS_FORK | LACKS))
+#endif
+#define MUST_YIELD(s) (store[s].has_loaded && !store[s].forked && IS_PROVEN(s))
+#ifdef NO_WAIT_FOR_A_TAKER
+#define IS_OPEN(s) false
+#else
+#define IS_OPEN(s) (!store[s].forked && BOTH(s, LACKS))
+#endif
+#ifdef NO_OFFER
+#define OFFERS(s) (store[s].has_loaded && RETURNING_DISK)
+#else
+#define OFFERS(s) (store[s].has_loaded && BOTH(s, LACKS) && !EITHER(s, KNOWS_FORK))
+#endif
+
+inline take_word(s, peer) {
+  store[s].said[peer] = store[s].has_loaded * (
+      KNOWS_FORK * store[peer].forked +
+      LACKS * (READY(peer) && !HOLDS(peer, 1) && store[peer].vote_value != store[s].log[0]) +
+      DIFFERS * (HOLDS(peer, 1) && store[peer].log[0] != store[s].log[0]))
+}
+
+inline forget_words(s) {
+  store[s].has_loaded = false;
+  for (i : 0 .. STORES - 1) { store[s].said[i] = 0 }
+}
+
+inline judge(s) {
+  if
+  /* It then recovers as if its disk had been empty, though no disk may count as lost for that. */
+  :: d_step {
+       MUST_YIELD(s) ->
+       store[s].committed = 0;
+       store[s].log[0] = 0;
+       store[s].awaits = 7 & ~(1 << s);
+       forget_words(s);
+       check()
+     }
+  :: d_step {
+       store[s].has_loaded && store[s].awaits == 0 && !MUST_YIELD(s) && !IS_OPEN(s) ->
+       forget_words(s);
+       if :: lost == s -> lost = STORES :: else fi;
+       check()
+     }
+  /* The lost record comes back. It has been read from the old disk some time ago. */
+  :: d_step {
+       store[s].copies_lost_record ->
+       store[s].copies_lost_record = false;
+       if
+       :: !HOLDS(s, 1) -> assert(chosen[0] == 0 || chosen[0] == LOST_VALUE);
+                          chosen[0] = LOST_VALUE;
+                          commit(s, LOST_VALUE)
+       :: else
+       fi
+     }
+  fi
+}
+#define MAY_COPY_FROM(peer) (!RETURNING_DISK || READY(peer))
+#else
+#define MAY_COPY_FROM(peer) true
+#endif
 
 inline merge(s, peer) {
   store[s].awaits = store[s].awaits & ~(1 << peer);
@@ -97,6 +210,9 @@ inline merge(s, peer) {
     store[peer].knows[i] = MAX(store[peer].knows[i], store[s].knows[i]);
     store[s].knows[i] = store[peer].knows[i]
   }
+#if FORKS
+  take_word(s, peer);
+#endif
 #ifndef NO_MERGED_PROMISES
   store[s].promised = MAX(store[s].promised, store[peer].promised);
 #endif
@@ -122,8 +238,14 @@ inline hear_peer(s, peer) {
   if
   :: d_step { store[s].awaits & (1 << peer) -> merge(s, peer) }
   :: d_step {
-       store[s].committed < store[peer].committed -> commit(s, store[peer].log[store[s].committed])
+       store[s].committed < store[peer].committed && MAY_COPY_FROM(peer) ->
+       commit(s, store[peer].log[store[s].committed])
      }
+#if FORKS
+  :: d_step { store[s].has_loaded && !(store[s].awaits & (1 << peer)) -> take_word(s, peer) }
+  :: d_step { !store[s].has_loaded && READY(peer) && store[peer].forked -> note_fork(s) }
+  :: d_step { OFFERS(peer) && !store[s].forked && !HOLDS(s, 1) -> store[s].copies_lost_record = true }
+#endif
   fi
 }
 
@@ -153,6 +275,15 @@ inline restart(s) {
   :: lost == STORES || lost == s -> lose_disk(s)
   :: RESTARTS > 1 /* With its disk intact, perhaps while another recovers. */
   fi;
+#if FORKS
+  forget_words(s);
+  if
+  :: RETURNING_DISK -> store[s].committed = 0; commit(s, LOST_VALUE); store[s].forked = false
+  :: !RETURNING_DISK && lost == s -> store[s].forked = false
+  :: !RETURNING_DISK
+  fi;
+  store[s].has_loaded = HOLDS(s, 1);
+#endif
 #ifdef NO_RECOVERY
   store[s].awaits = 0;
   lost = STORES;
@@ -164,7 +295,9 @@ active [STORES] proctype Stores() {
 end:
   do
   :: hear_root(_pid, 1)
+#if TERMS > 1
   :: hear_root(_pid, 2)
+#endif
 #if TERMS > 2
   :: hear_root(_pid, 3)
 #endif
@@ -179,6 +312,9 @@ end:
      }
   :: hear_peer(_pid, (_pid + 1) % STORES)
   :: hear_peer(_pid, (_pid + 2) % STORES)
+#if FORKS
+  :: judge(_pid)
+#endif
   /* The stores are alike, so the first to restart may as well be store 0. */
   :: atomic { restarts < RESTARTS && _pid <= restarts -> restart(_pid) }
   od

@@ -17,6 +17,8 @@ WORLDS = {
     "two_records": dict(TERMS=2, RECORDS=2, RESTARTS=1, READERS=0),
     "two_restarts": dict(TERMS=2, RECORDS=1, RESTARTS=2, READERS=0),
     "three_terms": dict(TERMS=3, RECORDS=1, RESTARTS=1, READERS=0),
+    "false_alarm": dict(TERMS=2, RECORDS=1, RESTARTS=2, READERS=0, FALSE_ALARM=1),
+    "returning_disk": dict(TERMS=2, RECORDS=1, RESTARTS=1, READERS=1, RETURNING_DISK=1),
 }
 
 # Each rule, and a world in which its absence shows.
@@ -37,6 +39,12 @@ RULES = {
     "MERGED_VOTES": "two_records",
     "MERGED_RECORDS": "two_records",
     "INCARNATIONS": "two_records",
+    "PROOF_OF_A_FORK": "false_alarm",
+    "COMPARISON": "returning_disk",
+    "SECOND_WORD_OF_A_FORK": "returning_disk",
+    "WAIT_FOR_A_TAKER": "returning_disk",
+    "OFFER": "returning_disk",
+    "END_OF_COPY": "returning_disk",
 }
 
 

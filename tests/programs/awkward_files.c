@@ -2,6 +2,7 @@
  * AWKWARD lists how:
  *
  *   locks   flock is not implemented, except in /dev/shm
+ *   local   flock always succeeds, as it does for two hosts under Lustre's localflock
  *   links   there are no hard links, and folders cannot be synced
  *   misses  a .lag file seems missing until the current folder is opened, as NFS caches a miss
  *   close   while the file $AWKWARD_TRIGGER exists, closing a written file of a run reports EIO
@@ -18,6 +19,7 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #define NEXT(name) ((__typeof__(&(name)))dlsym(RTLD_NEXT, #name))
@@ -48,7 +50,13 @@ static int seems_missing(const char* path) {
 
 int flock(int descriptor, int operation) {
   if (lacks("locks") && !path_has(descriptor, "/dev/shm/")) return fail(ENOSYS);
-  return NEXT(flock)(descriptor, operation);
+  return lacks("local") ? 0 : NEXT(flock)(descriptor, operation);
+}
+
+int statfs(const char* path, struct statfs* facts) {
+  const int result = NEXT(statfs)(path, facts);
+  if (result == 0 && lacks("local")) facts->f_type = 0x0bd00bd0; /* Lustre */
+  return result;
 }
 
 int link(const char* from, const char* to) {

@@ -40,6 +40,7 @@ add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_seed_562200353 COMMAND simulation --rough --seed 562200353)
 add_test(NAME simulation.segments_seed_57009034 COMMAND simulation --segments --seed 57009034)
+add_test(NAME simulation.segments_seed_71004351 COMMAND simulation --segments --seed 71004351)
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Open bugs, in journal/bugs/fresh_seeds_that_fail.md. Each passes only while it fails in that way.
 function(open_seed seed failure)
@@ -48,7 +49,6 @@ function(open_seed seed failure)
 endfunction()
 if(NOT LAGGARD_SANITIZE)
   open_seed(55008187 "is saved as one of")
-  open_seed(71004351 "two different records were chosen")
 endif()
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)

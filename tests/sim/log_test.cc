@@ -492,6 +492,113 @@ TEST_P(LostDisks, ALeaderGoesOnFromWhatIsLeft) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, LostDisks, testing::Values(-1s, 0s, 30ms, 1s));
 
+// Stores 0 and 1 lose their disks, and with them the records that store 2 was too full to take.
+class Fork : public LostDisks {
+ protected:
+  Fork() {
+    Machine& first = add_writer();
+    wait(1s);
+    store(2).disk->health = MemoryDisk::Health::kFull;
+    wait(2s);
+    first.crash(1h);
+    wait(1s);
+    lost_disk_ = store(0).disk->image();
+    roll_back(0, 1s);
+    roll_back(1, 1s);
+    store(2).disk->health = MemoryDisk::Health::kGood;
+    wait(10s);
+  }
+
+  Machine& add_other_writer() {
+    Machine& next = add_writer();
+    writer(next).record_bytes = 1000;
+    return next;
+  }
+
+  void bring_back_lost_disk() {
+    store(0).crash(10ms);
+    store(0).disk->restore(lost_disk_);
+  }
+
+  std::string log_of(size_t index) { return std::string(store(index).disk->durable(kLog)); }
+  bool serves(size_t index) { return static_cast<store::Store*>(store(index).node())->serving(); }
+
+  bool has_set_aside(size_t index) {
+    return std::ranges::any_of(store(index).disk->image(),
+                               [](const auto& file) { return file.first.ends_with(".aside"); });
+  }
+
+  static constexpr const char* kLog = "runs/run.log";
+  MemoryDisk::Image lost_disk_;
+};
+
+TEST_F(Fork, LostRecordsComeBackIfNothingHasTakenTheirPlaces) {
+  ASSERT_LT(log_of(2).size(), lost_disk_.at(kLog).size());
+  bring_back_lost_disk();
+  wait(20s);
+  for (size_t index = 0; index < store::kStores; ++index)
+    EXPECT_TRUE(serves(index) && log_of(index) == lost_disk_.at(kLog)) << index;
+}
+
+TEST_F(Fork, ALeaderGoesOnAfterRecordsThatHaveComeBack) {
+  const Machine& next = add_other_writer();
+  writer(next).has_records = false;
+  for (size_t index = 1; index < store::kStores; ++index) ASSERT_TRUE(serves(index));
+  wait(1s);
+  bring_back_lost_disk();
+  wait(20s);
+  writer(next).has_records = true;
+  wait(5s);
+  EXPECT_TRUE(saves_undisturbed(next));
+  EXPECT_EQ(log_of(0).size(), log_of(2).size());
+}
+
+// The parameter is how long the run goes on before, so that either log may be the longer.
+TEST_P(Fork, ALostDiskThatComesBackChangesNothingThatWasSavedSince) {
+  Machine& next = add_other_writer();
+  wait(GetParam());
+  bring_back_lost_disk();
+  wait(10s);
+  ASSERT_TRUE(saves_undisturbed(next));
+  writer(next).has_records = false;
+  wait(20s);
+  EXPECT_TRUE(serves(0) && log_of(0) == log_of(1) && log_of(0) == log_of(2));
+  EXPECT_FALSE(has_set_aside(1) || has_set_aside(2));
+}
+
+// It has taken the records after the fork from the leader, and no word of it from its peers.
+TEST_P(Fork, ASoundStoreKeepsItsLog) {
+  store(2).crash(1h);
+  wait(1s);
+  store::RunFiles files(*store(2).disk, run_);
+  store::RunState state = files.load().state;
+  state.clear_may_lack_records();
+  files.save(state, 0, "");
+  world_.tamper = [](net::Service, net::Bytes& bytes) {
+    store::Message message = store::parse(*bytes).value();
+    if (!message.has_gossip() && !message.has_page()) return;
+    store::Gossip& gossip =
+        message.has_page() ? *message.mutable_page() : *message.mutable_gossip();
+    for (store::RunEntry& entry : *gossip.mutable_runs()) {
+      entry.mutable_state()->clear_may_lack_records();
+      entry.mutable_state()->clear_forked_after();
+    }
+    bytes = net::serialize(message);
+  };
+  store(2).revive();
+  wait(1s);
+  add_other_writer();
+  wait(GetParam() + 500ms);
+  store(2).crash(300ms);
+  world_.tamper = {};
+  wait(10s);
+  EXPECT_TRUE(serves(2));
+  EXPECT_FALSE(has_set_aside(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, Fork,
+                         testing::Values(0ms, 50ms, 90ms, 100ms, 110ms, 200ms, 1s, 10s));
+
 // Each seed has its own disks, links and number of candidates, and has lost one store.
 class UnevenLog : public Log, public testing::WithParamInterface<uint64_t> {
  protected:

@@ -1,6 +1,7 @@
 #include "launch/protocol/layout.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/sequences.h"
 #include "store/protocol.h"
@@ -28,6 +29,18 @@ std::vector<std::string> by_preference(const Allocation& hosts, size_t count) {
   append(names,
          spread({hosts.busy.rbegin(), hosts.busy.rend()}, count - names.size(), hosts.racks));
   return names;
+}
+
+// A job may give all its spare hosts back at once, so they get one store, unless there are too few
+// other hosts. That one leaves the racks of the busy hosts to the other two if it can.
+std::vector<std::string> spare_hosts_for_stores(const Allocation& hosts) {
+  if (hosts.busy.size() < store::kStores - 1) return hosts.spare;
+  std::set<uint32_t> busy_racks;
+  for (const std::string& host : hosts.busy) busy_racks.insert(rack_of(host, hosts.racks));
+  const std::vector<std::string> apart = filtered(hosts.spare, [&](const std::string& host) {
+    return !busy_racks.contains(rack_of(host, hosts.racks));
+  });
+  return spread(apart.empty() ? hosts.spare : apart, 1, hosts.racks);
 }
 
 std::vector<std::string> deal(const std::vector<std::string>& hosts, size_t count) {
@@ -80,8 +93,9 @@ bool can_lose(uint32_t lost, uint32_t aggregators) {
 }
 
 std::vector<std::string> place_stores(const Allocation& hosts) {
-  std::vector<std::string> names = by_preference(hosts, store::kStores);
-  // A rack with two stores would take saved steps along, which is worse than a store beside ranks.
+  std::vector<std::string> names =
+      by_preference({spare_hosts_for_stores(hosts), hosts.busy, hosts.racks}, store::kStores);
+  // A rack with two stores would take saved steps along, which is worse than a stop in saving.
   for (auto name = names.begin(); name != names.end(); ++name) {
     const auto has_store = [&](const std::string& host, auto end) {
       return std::any_of(names.begin(), end, [&](const std::string& other) {
@@ -90,9 +104,9 @@ std::vector<std::string> place_stores(const Allocation& hosts) {
     };
     if (!has_store(*name, name)) continue;
     const auto is_apart = [&](const std::string& host) { return !has_store(host, names.end()); };
-    for (std::string& apart :
-         by_preference({filtered(hosts.spare, is_apart), filtered(hosts.busy, is_apart)}, 1))
-      *name = std::move(apart);
+    Allocation apart{.spare = {}, .busy = filtered(hosts.busy, is_apart)};
+    if (apart.busy.empty()) apart.spare = filtered(hosts.spare, is_apart);
+    for (std::string& host : by_preference(apart, 1)) *name = std::move(host);
   }
   const std::string shared = hosts.busy.empty() ? names.front() : hosts.busy.back();
   names.resize(store::kStores, shared);

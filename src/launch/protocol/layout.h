@@ -31,8 +31,8 @@ struct Allocation {
   Racks racks = {};
 };
 
-// Three hosts, which differ if there are three, as do their racks. Spare ones come first, but none
-// gets two while there is a busy one: losing a spare host must cost nothing.
+// Three hosts, which differ if there are three, as do their racks. Within that, the spare hosts
+// together get one store, if there are two busy ones. None gets two while there is a busy one.
 std::vector<std::string> place_stores(const Allocation& hosts);
 
 // The host of each aggregator. `count` is the user's choice, or zero.

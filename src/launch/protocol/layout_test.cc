@@ -32,8 +32,21 @@ TEST(Layout, RolesOfOneKindTakeEachRackInTurn) {
 
 TEST(Layout, StoresLeaveSpareHostsThatShareARack) {
   const Racks racks = {{"s", 1}, {"t", 1}, {"u", 1}, {"a", 2}, {"b", 3}, {"c", 1}};
-  EXPECT_THAT(place_stores({{"s", "t", "u"}, {"a", "b", "c"}, racks}), ElementsAre("s", "b", "a"));
+  EXPECT_THAT(place_stores({{"s", "t", "u"}, {"a", "b", "c"}, racks}), ElementsAre("s", "a", "b"));
   EXPECT_THAT(place_stores({{"s", "t", "u"}, {"c"}, racks}), ElementsAre("s", "t", "u"));
+}
+
+TEST(Layout, AllSpareHostsTogetherGetOneStore) {
+  const std::vector<std::string> spare = {"s", "t", "u"};
+  EXPECT_THAT(place_stores({spare, {"a", "b"}}), ElementsAre("s", "b", "a"));
+  EXPECT_THAT(place_stores({spare, {"a", "b", "c", "d"}}), ElementsAre("s", "d", "b"));
+  const Racks racks = {{"s", 1}, {"t", 3}, {"u", 4}, {"a", 1}, {"b", 2}};
+  EXPECT_THAT(place_stores({spare, {"a", "b"}, racks}), ElementsAre("t", "b", "a"));
+}
+
+TEST(Layout, SpareHostsGetASecondStoreRatherThanOneRackDoes) {
+  const Racks racks = {{"s", 1}, {"t", 2}, {"a", 3}, {"b", 3}};
+  EXPECT_THAT(place_stores({{"s", "t"}, {"a", "b"}, racks}), ElementsAre("s", "b", "t"));
 }
 
 TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {

@@ -74,9 +74,11 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place, bool must_
   const bool is_store = place < kStores;
   std::map<net::Address, uint32_t> alike;  // How many such places each host has or is invited to.
   std::map<uint32_t, uint32_t> in_rack;
+  bool spare_hosts_have_store = false;  // They may all be given back at once.
   for (uint32_t other = 0; other < place_count(assignment); ++other) {
     if (other == place || (other < kStores) != is_store) continue;
     ++in_rack[latest_in(assignment, other).rack()];
+    spare_hosts_have_store |= is_store && latest_in(assignment, other).ranks_beside().count() == 0;
     const auto invited = invited_.find(other);
     ++alike[invited != invited_.end() ? invited->second.supervisor
                                       : latest_in(assignment, other).supervisor()];
@@ -92,11 +94,11 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place, bool must_
     // The aggregators elsewhere must be able to take over all tiles at once if this host is lost.
     const bool is_one_basket = !is_store && !can_lose(count + 1, assignment.aggregators_size());
     const bool has_rank_0 = ranks_of(report.own_ranks()).contains(0);  // It often has extra duties.
-    return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed, is_one_basket,
-                      is_store ? count : count / kMaxAggregatorsOnHost,
-                      is_store ? in_rack[report.rack()] : 0, !is_spare(report), count, has_rank_0,
-                      in_rack[report.rack()],
-                      -distance_to_others(assignment, place, report.own_ranks()));
+    return std::tuple(
+        (report.own_signs() & wire::UNWARNED) == 0, has_failed, is_one_basket,
+        is_store ? count : count / kMaxAggregatorsOnHost, is_store ? in_rack[report.rack()] : 0,
+        is_spare(report) == spare_hosts_have_store, count, has_rank_0, in_rack[report.rack()],
+        -distance_to_others(assignment, place, report.own_ranks()));
   };
   std::vector<const SupervisorReports::Sender*> hosts;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
