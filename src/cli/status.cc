@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "format/file.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/trace.h"
 #include "query/whereabouts.h"
@@ -55,10 +56,30 @@ void add_stores(Status& status, const store::Health& found) {
   status.can_save = found.can_save();
 }
 
+std::string addresses_of(const auto& aggregators, const net::Cluster& cluster) {
+  const auto address = [&](uint32_t index) { return cluster.aggregators.at(index); };
+  return fmt::format("{}", fmt::join(mapped(aggregators, address), ", "));
+}
+
+void add_slow_links(Status& status, const net::Cluster& cluster, const tree::wire::Status& root) {
+  const std::vector<uint32_t> slow(root.slow().begin(), root.slow().end());
+  const auto kept = filtered(root.short_of_rate(),
+                             [&](uint32_t index) { return std::ranges::count(slow, index) == 0; });
+  status.json["slow_aggregators"] = slow;
+  status.json["aggregators_short_of_rate"] = std::vector<uint32_t>(kept.begin(), kept.end());
+  if (!slow.empty()) {
+    status.say("slow", "the link of {} cannot keep pace, so others do the work while they can",
+               addresses_of(slow, cluster));
+  }
+  if (!kept.empty()) {
+    status.say("slow", "the link of {} is short of what the rows need, and none is much faster",
+               addresses_of(kept, cluster));
+  }
+}
+
 void add_aggregators(Status& status, const net::Cluster& cluster, const tree::Plan& owners) {
   const tree::wire::Plan& plan = owners.wire();
-  std::vector<std::string> absent;
-  for (const uint32_t index : plan.absent()) absent.push_back(cluster.aggregators.at(index));
+  const std::vector<uint32_t> absent(plan.absent().begin(), plan.absent().end());
   status.json["root"] = plan.root();
   status.json["inner_node_aggregators"] = Json::array();
   for (uint32_t level = 1; owners.has_tree() && level < owners.tiling().top().level; ++level) {
@@ -67,11 +88,11 @@ void add_aggregators(Status& status, const net::Cluster& cluster, const tree::Pl
     }
   }
   status.json["aggregators"] = cluster.aggregators.size();
-  status.json["absent_aggregators"] = std::vector(plan.absent().begin(), plan.absent().end());
+  status.json["absent_aggregators"] = absent;
   status.say("aggregators", "{} of {} at work; the root is {}{}",
              cluster.aggregators.size() - absent.size(), cluster.aggregators.size(),
              cluster.aggregators.at(plan.root()),
-             absent.empty() ? "" : fmt::format("; absent: {}", fmt::join(absent, ", ")));
+             absent.empty() ? "" : "; absent: " + addresses_of(absent, cluster));
 }
 
 void add_progress(Status& status, const tree::wire::Status& root, const tree::Plan& plan) {
@@ -82,8 +103,9 @@ void add_progress(Status& status, const tree::wire::Status& root, const tree::Pl
   // When every row is in, all ranks share the last place, and none holds anything up. Nor does one
   // whose next row the leaves would not take.
   std::vector<std::string> holding;
-  if (progress.complete() < std::min(recorded, root.settled_steps() + plan.credit_steps()) ||
-      progress.silent() > 0) {
+  if (!root.ranks_are_in_time() &&
+      (progress.complete() < std::min(recorded, root.settled_steps() + plan.credit_steps()) ||
+       progress.silent() > 0)) {
     for (const format::RankRange& range : progress.holding().ranges()) {
       holding.push_back(to_text(RankRange{range.first(), range.count()}));
     }
@@ -161,6 +183,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     tree::Plan plan(cluster.aggregators.size());
     plan.learn(root->plan());
     add_aggregators(status, cluster, plan);
+    add_slow_links(status, cluster, root->status());
     if (root->status().has_header()) {
       add_progress(status, root->status(), plan);
     } else {

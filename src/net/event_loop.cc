@@ -120,6 +120,8 @@ class EventLoop::Impl final : public Link::Owner {
     context_.run_one();
   }
 
+  void on_bytes(size_t bytes) override { received_bytes_ += bytes; }
+
   void on_frame(const Address& peer, Service service, std::string_view message) override {
     node_->on_message(peer, service, message);
   }
@@ -206,6 +208,7 @@ class EventLoop::Impl final : public Link::Owner {
   std::unordered_map<Address, std::shared_ptr<Link>> links_;
   std::unordered_map<Address, std::string> failures_;
   uint64_t accepted_ = 0;
+  uint64_t received_bytes_ = 0;
 
   Node* node_ = nullptr;
   const Time tick_;
@@ -282,6 +285,8 @@ Time EventLoop::sending_at(const Address& peer) {
   const auto found = impl_->links_.find(peer);
   return found == impl_->links_.end() ? kAtOnce : found->second->sending_at();
 }
+
+uint64_t EventLoop::received_bytes() { return impl_->received_bytes_; }
 
 bool EventLoop::is_local(const Address& peer) const {
   const auto found = impl_->links_.find(peer);

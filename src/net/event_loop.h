@@ -53,6 +53,7 @@ class EventLoop : public Io {
   void hang_up(const Address& peer) override;
   Time receiving_at(const Address& peer) override;
   Time sending_at(const Address& peer) override;
+  uint64_t received_bytes() override;
   // Whether a link to that peer is open, and stays within this host.
   bool is_local(const Address& peer) const;
   void offload(std::function<void()> work, std::function<void()> done) override;

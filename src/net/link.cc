@@ -147,6 +147,7 @@ void Link::read_next() {
 
 void Link::take(std::string_view bytes) {
   used_at_ = std::chrono::steady_clock::now().time_since_epoch();
+  owner_.on_bytes(bytes.size());
   session_.receive(bytes);
   if (!open_ && attempt([this] { return session_.shake_hands(); })) {
     open_ = true;

@@ -23,6 +23,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   class Owner {
    public:
+    // These have come from the socket, and may be only a part of a frame.
+    virtual void on_bytes(size_t bytes) = 0;
     virtual void on_frame(const Address& peer, Service service, std::string_view message) = 0;
     // The last call for a link. Its unsent messages are lost.
     virtual void on_broken(const Address& peer, Ending ending, const std::string& why) = 0;

@@ -19,7 +19,8 @@ inline constexpr Time kNoDeadline = Time::max();
 // "host:port" of a listening node, or an opaque name for a peer that has connected to this one.
 using Address = std::string;
 
-enum class Service : uint8_t { kStore = 1, kTree = 2, kLaunch = 3, kSegments = 4 };
+// A store sends a message of kEcho back as it is, so that its peer can measure the link.
+enum class Service : uint8_t { kStore = 1, kTree = 2, kLaunch = 3, kSegments = 4, kEcho = 5 };
 
 inline constexpr size_t kMaxMessageBytes = size_t{128} << 20;
 
@@ -50,6 +51,8 @@ class Io {
   virtual Time receiving_at(const Address& /*peer*/) { return kAtOnce; }
   // When `peer` last took a part of what is still queued for it. The way there is slow, not broken.
   virtual Time sending_at(const Address& /*peer*/) { return kAtOnce; }
+  // From all peers so far, with the parts of messages that are still arriving.
+  virtual uint64_t received_bytes() { return 0; }
   // Runs `work` on another thread, then `done` on the node's own. Neither may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
   // The same for work of a few milliseconds, which may be done at once rather than wake a thread.

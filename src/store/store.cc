@@ -73,6 +73,8 @@ void Store::on_message(const net::Address& from, net::Service service, std::stri
     if (!segment_refill_.on_message(*message)) segments_.on_message(from, *std::move(message));
     return note_recovery();
   }
+  if (service == net::Service::kEcho)
+    return context_.io.send(from, service, std::make_shared<const std::string>(bytes));
   if (service != net::Service::kStore) return;
   std::optional<Message> message = parse(bytes);
   if (!message) return;

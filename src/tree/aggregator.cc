@@ -48,12 +48,15 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       nodes_(io, *this, plan_, index),
       log_(io, cluster_.stores, cluster_.run),
       election_(log_, failure_timeout_, index, io.now()),
+      link_gauge_(io, cluster_, index),
       due_at_(io.now()) {}
 
 void Aggregator::on_message(const net::Address& from, net::Service service,
                             std::string_view bytes) {
   notice_pause();
-  if (service == net::Service::kStore) {
+  if (service == net::Service::kEcho) {
+    link_gauge_.on_echo(from, bytes);
+  } else if (service == net::Service::kStore) {
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();
     log_.on_message(from, service, bytes);
@@ -109,12 +112,15 @@ void Aggregator::on_tick() {
   const net::Time now = io_.now();
   log_.set_patience(failure_timeout_.for_load(now));
   log_.on_tick();
+  link_gauge_.on_tick();
   follow_election();
   if (root_) {
     root_->on_tick();
     election_.lead(root_->is_isolated() || log_.is_stuck(), root_->hears_most(), plan_.ended(),
                    now);
-    if (root_->is_guest() && election_.give_way(now)) {
+    if (root_->is_slow() && !plan_.ended()) {
+      election_.step_down_as_slow(now);
+    } else if (root_->is_guest() && election_.give_way(now)) {
       spdlog::error("the run '{}' is another job's; each launch needs a new name", cluster_.run);
     } else if (root_->is_fruitless() && election_.give_way(now)) {
       spdlog::warn("no block gets through this root's tree, so another gets a turn");
@@ -136,7 +142,7 @@ net::Time Aggregator::idle_until() const {
   if (leave_at_) return net::kAtOnce;
   const net::Time own =
       root_ ? std::min(next_heartbeat(), root_->idle_until()) : heartbeat_due_at_ + kLate;
-  return std::min(own, log_.idle_until());
+  return std::min({own, log_.idle_until(), link_gauge_.idle_until()});
 }
 
 bool Aggregator::misses_root() const { return !root_ && io_.now() >= heartbeat_due_at_ + kLate; }
@@ -157,6 +163,7 @@ void Aggregator::notice_pause() {
   log_.discount_pause(pause);
   election_.discount_pause(pause);
   nodes_.discount_pause();
+  link_gauge_.discount_pause();
   if (root_) root_->discount_pause(pause);
 }
 
@@ -337,6 +344,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
                          heartbeat_due_at_, now);
   }
   if (heartbeat.relayed()) tell_below(message);
+  link_gauge_.hear(heartbeat.link_question());
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
   launched_ns_ = heartbeat.launched_ns();
@@ -376,6 +384,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_needs_clock(wants_clock_ && !plan_.clock().is_started(io_.now()));
   reply.set_has_copies_under_way(has_copies_under_way_);
   reply.set_heard_running_ns(heard_running_ns_);
+  reply.set_was_slow_as_root(election_.was_slow_as_root(io_.now()));
+  if (const auto rate = link_gauge_.answer()) *reply.mutable_link_rate() = *rate;
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child =
@@ -388,7 +398,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
     *reply.mutable_wanted_footing() = *wanted_footing_;
   const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
                         (stopping_ && plan_.wire().has_fallback()) || reply.has_wanted_footing() ||
-                        reply.needs_clock() || has_copies_under_way_;
+                        reply.needs_clock() || has_copies_under_way_ || reply.has_link_rate();
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 
@@ -401,6 +411,7 @@ void Aggregator::learn(const wire::Plan& plan) {
     log_.expect_stores_at(cluster_.stores);
   }
   if (plan_.wire().epoch() != epoch) epoch_learnt_at_ = io_.now();
+  election_.set_slow(std::ranges::count(plan_.wire().slow(), index_) > 0);
   if (root_ && plan_.wire().epoch() > root_->plan().epoch()) {
     log_.resign();
     follow_election();
@@ -602,6 +613,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
                                                  (!was_heard || hears_only_own_host()));
   if (root_->take_news_of_roll()) *message.mutable_heartbeat()->mutable_ledger() = root_->ledger();
   message.mutable_heartbeat()->set_wants_ledger(root_->may_lack_ends());
+  if (const auto question = root_->slow_links().question())
+    *message.mutable_heartbeat()->mutable_link_question() = *question;
   message.mutable_heartbeat()->set_launched_ns(root_->launched_ns());
   message.mutable_heartbeat()->set_heard_running_ns(root_->heard_running_ns());
   if (const wire::Ranks* missed = root_->missed_ranks())

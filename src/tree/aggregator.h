@@ -10,6 +10,7 @@
 
 #include "store/proposer.h"
 #include "tree/leaf/crash_guard.h"
+#include "tree/link_gauge.h"
 #include "tree/owned_nodes.h"
 #include "tree/root/election.h"
 #include "tree/root/failure_timeout.h"
@@ -98,6 +99,7 @@ class Aggregator : public net::Node, private Outbox {
   OwnedNodes nodes_;
   store::Proposer log_;
   Election election_;
+  LinkGauge link_gauge_;
   std::shared_ptr<Root> root_;
   RollMemory roll_;
   int64_t launched_ns_ = INT64_MAX;

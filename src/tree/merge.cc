@@ -80,6 +80,11 @@ void add_report(wire::Progress& into, int64_t sent_ns) {
   if (has_reports_since(into, sent_ns)) into.set_oldest_report_ns(sent_ns);
 }
 
+void add_recorded_by_all(wire::Progress& into, uint64_t steps) {
+  if (!into.has_recorded_by_all() || steps < into.recorded_by_all())
+    into.set_recorded_by_all(steps);
+}
+
 void add_opened(wire::Progress& into, int64_t opened_ns) {
   if (!into.has_first_opened_ns() || opened_ns < into.first_opened_ns())
     into.set_first_opened_ns(opened_ns);
@@ -104,6 +109,8 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_dropping(into, higher.dropped_until(), higher.dropping());
   into.set_freed_until(std::max(into.freed_until(), higher.freed_until()));
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
+  if (higher.has_recorded_by_all()) add_recorded_by_all(into, higher.recorded_by_all());
+  into.set_row_bytes(std::max(into.row_bytes(), higher.row_bytes()));
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
   if (higher.has_silent_ranks()) add_ranks(*into.mutable_silent_ranks(), higher.silent_ranks());

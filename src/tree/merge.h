@@ -38,6 +38,7 @@ void add_dropping(wire::Progress& into, uint64_t step, const auto& higher) {
 void add_silent(wire::Progress& into, uint32_t ranks, uint64_t step);
 // Notes when an agent last reported on a running rank.
 void add_report(wire::Progress& into, int64_t sent_ns);
+void add_recorded_by_all(wire::Progress& into, uint64_t steps);
 void add_opened(wire::Progress& into, int64_t opened_ns);
 // Whether `progress` knows of every step that had ended by that time.
 bool has_reports_since(const wire::Progress& progress, int64_t run_clock_ns);

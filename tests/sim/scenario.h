@@ -27,6 +27,8 @@ struct Choices {
   bool counts = false;
   bool rough = false;        // Implies `timed`.
   bool segments = false;     // A host is given back, and its segments meet faults of their own.
+  bool false_alarm = false;  // A store believes that two disks were lost.
+  bool slow_links = false;   // Links are thin or lose packets.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
   bool full_hosts = false;   // One with over a hundred ranks is given back, and must seal unasked.
 };

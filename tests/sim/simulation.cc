@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/copy_watch.h"
+#include "sim/false_alarms.h"
 #include "sim/fault_watch.h"
 #include "sim/nemesis.h"
 #include "sim/segment_faults.h"
+#include "sim/slow_links.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -124,6 +126,8 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   while (chosen.segments &&
          (!scenario.gives_back_host || scenario.kind == Scenario::Kind::kOneFault))
     scenario = Scenario::draw(world.random, chosen);
+  while ((chosen.slow_links || chosen.false_alarm) && scenario.kind == Scenario::Kind::kOneFault)
+    scenario = Scenario::draw(world.random, chosen);
   world.label_log("scenario");
   spdlog::info(scenario.describe());
   Deployment deployment(world, scenario);
@@ -132,6 +136,8 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   const CopyWatch copies(deployment);
   if (scenario.rough) roughen(deployment);
   if (chosen.segments) start_segment_faults(deployment);
+  if (chosen.slow_links) start_slow_links(deployment);
+  if (chosen.false_alarm) start_false_alarm(deployment);
   if (sabotage.at_start) sabotage.at_start(deployment);
 
   Outcome outcome;

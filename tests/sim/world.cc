@@ -14,6 +14,9 @@ namespace {
 // More than this in one run is a storm of messages, which is a bug too.
 constexpr uint64_t kMostEvents = 20'000'000;
 
+// Only so many queued bytes show that a link is slow and not broken, as on a socket.
+constexpr size_t kLargeBytes = 8192;
+
 // Telling each machine of each other's end would take longer than all the rest.
 constexpr size_t kMostToTellOfADeath = 1000;
 
@@ -45,13 +48,14 @@ Time Machine::calendar() { return world_.now() + 1'800'000'000s; }
 uint64_t Machine::random() { return random_.next(); }
 
 void Machine::send(const net::Address& to, net::Service service, net::Bytes message) {
-  constexpr size_t kLargeBytes = 8192;
   if (has_send_queues && message->size() >= kLargeBytes) large_message_sent_at_[to] = now();
   segment_messages += service == net::Service::kSegments;
   world_.send(*this, to, service, std::move(message));
 }
 
 Time Machine::sending_at(const net::Address& peer) {
+  if (const auto slow = sends_until.find(peer); slow != sends_until.end())
+    return now() - std::max<Time>(world_.now() - slow->second, 0s);
   const auto sent = large_message_sent_at_.find(peer);
   return sent != large_message_sent_at_.end() && now() - sent->second < 1ms ? now() : net::kAtOnce;
 }
@@ -59,6 +63,8 @@ Time Machine::sending_at(const net::Address& peer) {
 bool Machine::is_awake() const { return node_ && world_.now() >= paused_until_; }
 
 void Machine::hang_up(const net::Address& peer) { world_.hang_up(*this, peer); }
+
+uint64_t Machine::received_bytes() { return narrow_link.received_bytes(world_.now()); }
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
   ++offloads;
@@ -241,6 +247,10 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
     free_at = std::max(free_at, now_) + Time(1s) * std::ssize(*message) / from.link_bytes_a_second;
     held += free_at - now_;
   }
+  const Time ready_at = now_ + held;
+  const Time left_at = from.narrow_link.send(receiver->id(), message->size(), ready_at, random);
+  held = receiver->narrow_link.receive(from.id(), message->size(), left_at, now_, random) - now_;
+  if (now_ + held > ready_at && message->size() >= kLargeBytes) from.sends_until[to] = now_ + held;
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
   const auto arrive = [this, receiver, service, message, is_reply, life = receiver->life(),
                        sender = is_reply ? from.address() : caller_name(from)] {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sim/memory_disk.h"
+#include "sim/narrow_link.h"
 #include "sim/random.h"
 
 namespace laggard::sim {
@@ -39,6 +40,7 @@ class Machine final : public net::Io {
   uint64_t random() override;
   void send(const net::Address& to, net::Service service, net::Bytes message) override;
   void hang_up(const net::Address& peer) override;
+  uint64_t received_bytes() override;
   void offload(std::function<void()> work, std::function<void()> done) override;
   Time sending_at(const net::Address& peer) override;
 
@@ -71,6 +73,8 @@ class Machine final : public net::Io {
   uint64_t link_bytes_a_second = 0;
   std::map<size_t, Time> link_free_at;  // By receiver.
   bool has_send_queues = false;         // In which it sees a large message for a moment.
+  NarrowLink narrow_link;
+  std::map<net::Address, Time> sends_until;  // Of large messages on a narrow link at either end.
   uint64_t offloads = 0;
   uint64_t segment_messages = 0;  // That it has sent.
   Time time_taken{};  // Of a real core, if the world times events. A node's idle ticks take none.

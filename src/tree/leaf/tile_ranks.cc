@@ -8,6 +8,7 @@
 #include "format/roll.h"
 #include "model/error.h"
 #include "model/packed_regions.h"
+#include "model/sequences.h"
 #include "tree/census/ends.h"
 #include "tree/merge.h"
 #include "tree/own_time.h"
@@ -109,6 +110,8 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     hear_life(batch, *process);
   }
   if (!senders.empty() && senders.front() && !rows.is_copy()) hear_agent(rows, now);
+  if (const uint64_t count = sum_of(rows.batches(), &wire::Rows::Batch::steps))
+    row_bytes_ = rows.slabs().size() / count;
   return senders;
 }
 
@@ -298,6 +301,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
     progress.set_running(progress.running() + (runs || owes_tail));
     progress.set_active(progress.active() + (runs && in_touch && !process.was_heard_from_segment));
     if (runs) add_report(progress, process.reported_ns);
+    if (runs && in_touch) add_recorded_by_all(progress, process.recorded);
     add_silent(progress, owes && !in_touch, process.next_step);
     if (owes && !in_touch) add_ranks(*progress.mutable_silent_ranks(), own);
     runs
@@ -327,6 +331,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
   progress.set_launch(launch_of(processes_));
   progress.set_roll(roll_digest_);
   progress.set_may_drop(may_drop_);
+  progress.set_row_bytes(row_bytes_);
   progress.set_flush_through(flush_through_);
   progress.set_flush_asked_ns(flush_asked_ns_);
   for (const auto& [rank, news] : agents_) {

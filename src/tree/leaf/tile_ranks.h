@@ -74,6 +74,7 @@ class TileRanks {
   std::optional<wire::Opening> opening_;
   uint64_t roll_digest_ = 0;
   bool may_drop_ = false;
+  uint64_t row_bytes_ = 0;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;
 };

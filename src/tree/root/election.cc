@@ -19,12 +19,15 @@ Election::Election(store::Proposer& log, const FailureTimeout& timeout, uint32_t
 
 // Aggregators campaign in groups that double in size. A failover is then no stampede, and losing
 // a whole rack of them delays it only a little.
-net::Time Election::stagger() const { return std::bit_width(index_) * kCampaignStagger; }
+net::Time Election::stagger(net::Time now) const {
+  return std::bit_width(index_) * kCampaignStagger +
+         (is_slow_ || was_slow_as_root(now) ? kSuspicion : 0s);
+}
 
-net::Time Election::campaign_delay(net::Time now) const { return timeout_.at(now) + stagger(); }
+net::Time Election::campaign_delay(net::Time now) const { return timeout_.at(now) + stagger(now); }
 
 void Election::root_has_died(net::Time now) {
-  campaign_at_ = std::min(campaign_at_, now + stagger());
+  campaign_at_ = std::min(campaign_at_, now + stagger(now));
 }
 
 void Election::heard_root(bool does_better, net::Time next_heartbeat_at, net::Time now) {
@@ -43,12 +46,13 @@ void Election::follow(bool run_has_ended, net::Time now) {
   if (now < campaign_at_) return log_.canvass();
   // A root may have renewed its lease after its last heartbeat. Later groups count their turn from
   // that lease's end too, since all would be campaigning by then.
-  log_.campaign(stagger() > kCampaignStagger ? stagger() : 0s);
+  log_.campaign(stagger(now) > kCampaignStagger ? stagger(now) : 0s);
 }
 
 void Election::won(net::Time now) {
   concede_at_.reset();
   won_at_ = now;
+  was_slow_until_ = net::kAtOnce;
   isolated_since_ = now + kFailure;  // Agents need that long to find a new root.
 }
 
@@ -80,6 +84,11 @@ bool Election::give_way(net::Time now) {
 void Election::step_down(net::Time now) {
   log_.resign();
   campaign_at_ = now + campaign_delay(now) + kFailure;  // The others get the first turn.
+}
+
+void Election::step_down_as_slow(net::Time now) {
+  was_slow_until_ = now + kExclusion;
+  step_down(now);
 }
 
 void Election::lost(net::Time now) {

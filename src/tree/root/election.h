@@ -18,6 +18,11 @@ class Election {
   // This process did not run for so long, and so could hear no root.
   void discount_pause(net::Time pause) { campaign_at_ += pause; }
 
+  // Whether the plan says that its link cannot keep pace. It then stands after all others.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
+  // It has just stepped down for that reason, which the next root may not have heard.
+  bool was_slow_as_root(net::Time now) const { return now < was_slow_until_; }
+
   // While this aggregator is not the root:
   // That root `does_better` if it is another, and has most aggregators in its tree.
   void heard_root(bool does_better, net::Time next_heartbeat_at, net::Time now);
@@ -34,14 +39,17 @@ class Election {
   void lost(net::Time now);
   // Ends its term or its campaign, and leaves the first turn to the others.
   void step_down(net::Time now);
+  void step_down_as_slow(net::Time now);
 
  private:
-  net::Time stagger() const;
+  net::Time stagger(net::Time now) const;
   net::Time campaign_delay(net::Time now) const;
 
   store::Proposer& log_;
   const FailureTimeout& timeout_;
   const uint32_t index_;
+  bool is_slow_ = false;
+  net::Time was_slow_until_ = net::kAtOnce;
   net::Time campaign_at_;
   net::Time won_at_{};
   std::optional<net::Time> concede_at_;

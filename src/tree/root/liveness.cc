@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "tree/wire/plan.h"
@@ -104,6 +105,11 @@ bool Liveness::suspect_link(uint32_t aggregator, std::span<const net::Address> a
   return true;
 }
 
+void Liveness::set_slow(std::span<const uint32_t> aggregators) {
+  for (Peer& peer : peers_) peer.is_slow = false;
+  for (const uint32_t aggregator : aggregators) peers_.at(aggregator).is_slow = true;
+}
+
 void Liveness::discount_pause(net::Time pause) {
   for (Peer& peer : peers_) peer.heard_at += pause;
 }
@@ -127,7 +133,8 @@ std::vector<uint32_t> Liveness::unfit(net::Time now, Unfit who) const {
   std::vector<uint32_t> absent;
   for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
     const Peer& peer = peers_[aggregator];
-    if (!hears(aggregator, now) || (who >= Unfit::kBenched && now < peer.benched_until) ||
+    if (!hears(aggregator, now) ||
+        (who >= Unfit::kBenched && (peer.is_slow || now < peer.benched_until)) ||
         (who == Unfit::kOnSuspectedHost && now < peer.host_suspected_until)) {
       absent.push_back(aggregator);
     }
@@ -135,7 +142,7 @@ std::vector<uint32_t> Liveness::unfit(net::Time now, Unfit who) const {
   if (who == Unfit::kOnSuspectedHost) return absent;
   if (absent.size() == peers_.size()) {  // Someone must work: the one suspected longest ago.
     const auto turn = [&](uint32_t index) {
-      return std::pair(!hears(index, now), peers_[index].benched_until);
+      return std::tuple(!hears(index, now), peers_[index].is_slow, peers_[index].benched_until);
     };
     absent.erase(std::ranges::min_element(absent, {}, turn));
   }

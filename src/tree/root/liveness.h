@@ -43,6 +43,8 @@ class Liveness {
   // The same for the end of a broken link. Links mostly break between hosts, so the others at its
   // host go without nodes too, if the rest can do their work. `addresses` are the aggregators'.
   bool suspect_link(uint32_t aggregator, std::span<const net::Address> addresses, net::Time now);
+  // These answer, but cannot keep pace. They go without nodes while the rest can do the work.
+  void set_slow(std::span<const uint32_t> aggregators);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
@@ -63,6 +65,7 @@ class Liveness {
     bool has_replied = false;
     bool owes_reply = true;
     bool is_doubted = false;
+    bool is_slow = false;
     bool given_up = false;  // Only a reply brings it back, not a longer timeout.
     net::Time unsuspected_until{};
     net::Time benched_until{};

@@ -55,6 +55,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       elected_at_(io.now()),
       guest_waits_until_(io.now() + kReconnection),
       liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
+      slow_links_(io, cluster, self, known.wire()),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
@@ -178,6 +179,12 @@ int64_t Root::launched_ns() const {
   return progress.has_first_opened_ns() ? progress.first_opened_ns() : INT64_MAX;
 }
 
+void Root::on_tick() {
+  const bool saves = known_.has_tree() && !exhausted_ && !plan_.ended();
+  slow_links_.review(saves ? &clock_.standing() : nullptr, known_);
+  update_owners(false);
+}
+
 void Root::advance() {
   ledger_.set_clock_error_ms(std::max(ledger_.clock_error_ms(), known_.wire().clock_error_ms()));
   clock_.set_resting(known_.awake_for(io_.now()) < kWaking);
@@ -246,6 +253,9 @@ const wire::Ranks* Root::missed_ranks() const {
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
+  const std::vector<uint32_t> slow = slow_links_.slow();
+  plan_.mutable_slow()->Assign(slow.begin(), slow.end());
+  liveness_.set_slow(slow);
   const bool good_moment = !job_ && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
@@ -596,6 +606,7 @@ void Root::append(const format::Manifest& manifest, std::string body) {
 
 void Root::take_reply(const wire::HeartbeatReply& reply) {
   timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
+  slow_links_.take(reply);
   for (const uint32_t suspect : reply.suspects())
     has_suspects_ |= liveness_.suspect_link(suspect, cluster_.aggregators, io_.now());
   if (reply.lacks_memory()) {
@@ -651,6 +662,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   const bool is_gathering =
       misses_ranks() && (io_.now() - announced_at_ < kWaking || !has_all_replies() || may_not_know);
   status.set_is_stale(known_.awake_for(io_.now()) < kWaking || is_gathering);
+  slow_links_.describe(clock_.standing(), known_, status);
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
   if (appending_) status.set_saving_ms((io_.now() - times_.noted_at()) / 1ms);

@@ -13,6 +13,7 @@
 #include "tree/root/failure_timeout.h"
 #include "tree/root/hang_note.h"
 #include "tree/root/liveness.h"
+#include "tree/root/slow_links.h"
 
 namespace laggard::tree {
 
@@ -26,7 +27,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
   // Silence is judged only here, when the messages that had arrived have been read.
-  void on_tick() { update_owners(false); }
+  void on_tick();
   // Besides this, a tick with each heartbeat is enough.
   net::Time idle_until() const;
   // Whether a failure could be noticed a little later at no cost to the next block.
@@ -76,6 +77,9 @@ class Root : public std::enable_shared_from_this<Root> {
   bool is_guest() const;
   // Whether moves keep undoing its next block, as when only small packets leave its host.
   bool is_fruitless() const;
+  // Whether its own link cannot keep pace, and another's can.
+  bool is_slow() const { return slow_links_.is_slow(plan_.root()); }
+  const SlowLinks& slow_links() const { return slow_links_; }
   bool hears_most() const { return liveness_.hears_most(io_.now()); }
 
  private:
@@ -129,6 +133,7 @@ class Root : public std::enable_shared_from_this<Root> {
   bool has_begun_run_ = false;
   net::Time guest_waits_until_;
   Liveness liveness_;
+  SlowLinks slow_links_;
   BlockClock clock_;
   HangNote hang_note_;
   uint32_t ranks_heard_ = 0;

@@ -1,0 +1,93 @@
+#include "tree/link_gauge.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "tree/timing.h"
+#include "tree/wire/plan.h"
+
+namespace laggard::tree {
+namespace {
+
+// Each echo is twice as large as the last, so that a record never waits long behind one.
+constexpr size_t kFirstEchoBytes = size_t{4} << 10;
+constexpr size_t kLargestEchoBytes = size_t{1} << 20;
+constexpr net::Time kLongestTry = 2s;
+// The first may have waited for its connections, so a low rate has to show twice.
+constexpr uint32_t kSlowTries = 2;
+constexpr uint32_t kMostTries = 4;
+constexpr net::Time kBetweenTries = 1s;
+// The aggregators take turns, or they would measure the stores' links.
+constexpr net::Time kTurn = 100ms;
+constexpr uint32_t kTurns = 64;
+
+}  // namespace
+
+void LinkGauge::hear(const wire::LinkQuestion& question) {
+  is_asked_ = question.id() != 0;
+  if (!is_asked_ || question.id() == question_.id()) return;
+  question_ = question;
+  tries_ = slow_tries_ = 0;
+  best_rate_ = 0;
+  has_answer_ = false;
+  began_at_.reset();
+  due_at_ = io_.now() + index_ % kTurns * kTurn;
+}
+
+void LinkGauge::on_tick() {
+  if (io_.now() < due_at_) return;
+  began_at_ ? end_try() : begin_try();
+}
+
+void LinkGauge::begin_try() {
+  ++tries_;
+  ++mark_;
+  was_paused_ = false;
+  awaited_.clear();
+  for (const net::Address& store : cluster_.stores) {
+    if (!share_a_host(store, cluster_.aggregators[index_])) send_to(store, kFirstEchoBytes);
+  }
+  due_at_ = net::kNoDeadline;
+  if (awaited_.empty()) return;
+  began_at_ = io_.now();
+  due_at_ = io_.now() + kLongestTry;
+  received_before_ = io_.received_bytes();
+}
+
+void LinkGauge::send_to(const net::Address& store, size_t bytes) {
+  awaited_[store] = bytes;
+  io_.send(store, net::Service::kEcho, std::make_shared<const std::string>(bytes, mark_));
+}
+
+void LinkGauge::on_echo(const net::Address& from, std::string_view bytes) {
+  const auto awaited = awaited_.find(from);
+  if (!began_at_ || awaited == awaited_.end() || awaited->second != bytes.size() ||
+      bytes.front() != mark_)
+    return;
+  has_enough() ? end_try() : send_to(from, std::min(2 * bytes.size(), kLargestEchoBytes));
+}
+
+// As much as an ample link carries in a second.
+bool LinkGauge::has_enough() const {
+  return io_.received_bytes() - received_before_ >= question_.ample_rate();
+}
+
+void LinkGauge::end_try() {
+  const net::Time took = std::max<net::Time>(io_.now() - *std::exchange(began_at_, {}), 1ms);
+  const uint64_t rate = (io_.received_bytes() - received_before_) * 1000 / (took / 1ms);
+  best_rate_ = std::max(best_rate_, rate);
+  slow_tries_ += !was_paused_;
+  has_answer_ = rate >= question_.ample_rate() || slow_tries_ == kSlowTries;
+  due_at_ = has_answer_ || tries_ == kMostTries ? net::kNoDeadline : io_.now() + kBetweenTries;
+}
+
+std::optional<wire::LinkRate> LinkGauge::answer() const {
+  if (!is_asked_) return std::nullopt;
+  wire::LinkRate answer;
+  answer.set_question(question_.id());
+  if (has_answer_) answer.set_rate(best_rate_);
+  return answer;
+}
+
+}  // namespace laggard::tree
