@@ -37,8 +37,17 @@ struct Host {
   uint32_t program = 0;
 };
 
-// Of the name of the script or module that a process of Python runs, since its folder may differ
-// from host to host. A worker that was started with -c has its parent's.
+// Of a file's first bytes, so that copies have the same. It is `seed` if it cannot be read.
+uint32_t digest_of_file(int folder, const char* path, uint32_t seed) {
+  char text[4096];
+  const Descriptor file(openat(folder, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  const ssize_t bytes = pread(file.get(), text, sizeof text, 0);
+  return bytes > 0 ? checksum_of(text, bytes, seed) : seed;
+}
+
+// Of the script or module that a process of Python runs. Its folder may differ from host to host,
+// so a script's contents count in place of that. A worker that was started with -c has its
+// parent's.
 uint32_t digest_of_script(pid_t pid) {
   char text[4096] = {};
   std::snprintf(text, sizeof text, "/proc/%d/cmdline", pid);
@@ -61,8 +70,12 @@ uint32_t digest_of_script(pid_t pid) {
     }
     const bool is_value = before == "-X" || before == "-W";
     before = word;
-    if (!is_value && !word.starts_with('-') && word != "mpi4py")
-      return checksum_of(name_of(word).data(), name_of(word).size(), 0);
+    if (is_value || word.starts_with('-') || word == "mpi4py") continue;
+    char path[32];
+    std::snprintf(path, sizeof path, "/proc/%d/cwd", pid);
+    const Descriptor folder(open(path, O_PATH | O_CLOEXEC));
+    return digest_of_file(folder.get(), word.data(),
+                          checksum_of(name_of(word).data(), name_of(word).size(), 0));
   }
   return 0;
 }
@@ -76,9 +89,7 @@ uint32_t digest_of_program() {
   char text[4096] = {};
   if (readlink(kOwnFile, text, sizeof text - 1) < 0 || std::string_view(text).starts_with("/usr/"))
     return 0;
-  const Descriptor file(open(kOwnFile, O_RDONLY | O_CLOEXEC));
-  const ssize_t bytes = read(file.get(), text, sizeof text);
-  return bytes > 0 ? checksum_of(text, bytes, 0) : 0;
+  return digest_of_file(AT_FDCWD, kOwnFile, 0);
 }
 
 const Host& host() {
