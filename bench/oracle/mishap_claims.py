@@ -151,7 +151,7 @@ def advice_on_a_hang(read: Reading) -> None:
     read.check("advice without a finding", read.finding["title"] == "Hang")
 
 
-@says(r"^Stopped: .* stopped by a signal or a debugger for {D}(?: in {R})?, ")
+@says(r"^Stopped: .* did not run for {D}(?: in {R})?, ")
 def stopped(read: Reading, told: str, region: str) -> None:
     stop, finding, truth = read.program.stop, read.finding, read.truth
     assert stop, f"nobody was stopped, yet: {read.sentence}"
@@ -165,7 +165,12 @@ def stopped(read: Reading, told: str, region: str) -> None:
     read.check("time of a stop", (off <= (max(2, 0.1 * np.ptp(true)) if truth.by_ticks else truth.widest - 1)).all())
 
 
-@says(r"{P} waiting for a process that could not run", clause=True)
+@says(r"^A signal or a debugger stopped (?:it|them)\.$")
+def by_a_signal(read: Reading) -> None:
+    read.check("a cause that cannot be", read.program.stop)
+
+
+@says(r"{P} lost while a process could not run", clause=True)
 def share_of_a_stop(read: Reading, told: str) -> None:
     program = read.program
     true = read.truth.run.wall - program.run(program.without(program.stop)).wall if program.stop else -np.inf

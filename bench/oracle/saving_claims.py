@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+from events import stop_span
 from program import Array
 from reading import ROUNDING, Reading, says
 from words import number, pattern
@@ -29,7 +30,11 @@ def wall_time(read: Reading, least: str, likely: str, told: str) -> None:
 
 @says(r"{P} work[,.]", clause=True)
 def share_of_work(read: Reading, told: str) -> None:
-    read.near("share of work", told, read.spent[read.program.work].sum() / read.wall)
+    """The time for which ranks were stopped in a work region is no work, if a finding tells of that stop."""
+    in_regions, stopped = read.spent[read.program.work].sum(), 0.0
+    if any(of["kind"] == "stopped" for of in read.report["findings"]) and (stop := read.program.stop):
+        stopped = stop_span(read.program, read.truth.run)[1] * stop.at_fault().mean()
+    read.near("share of work", told, (in_regions - stopped) / read.wall, slack=0.1 * stopped / read.wall)
 
 
 @says(r"{P} communication[,.]", clause=True)

@@ -9,11 +9,12 @@ namespace laggard::analysis {
 namespace {
 
 constexpr std::array kFigures = {
-    &Account::work_ns,          &Account::imbalance_ns, &Account::turns_ns,
-    &Account::communication_ns, &Account::held_ns,      &Account::untimed_ns,
-    &Account::finished_ns,      &Account::doubtful_ns,  &Account::unlisted_ns,
-    &Account::harmless_ns,      &Account::hidden_ns,    &Account::hung_ns,
-    &Account::uneven_ns,        &Account::dead_ns,      &Account::undecided_ns};
+    &Account::work_ns,           &Account::imbalance_ns, &Account::turns_ns,
+    &Account::communication_ns,  &Account::held_ns,      &Account::untimed_ns,
+    &Account::finished_ns,       &Account::doubtful_ns,  &Account::unlisted_ns,
+    &Account::harmless_ns,       &Account::hidden_ns,    &Account::hung_ns,
+    &Account::uneven_ns,         &Account::dead_ns,      &Account::undecided_ns,
+    &Account::stopped_at_work_ns};
 
 // By how much the rank that recorded least of a step was longer outside any region than the mean.
 double untimed_lead_ns(const Replay& replay, size_t plane) {
@@ -172,7 +173,10 @@ void book(const Cause& cause, Account& account) {
   account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
   const double stopped_ns = std::min(cause.held_as_imbalance_ns, account.imbalance_ns);
   account.imbalance_ns -= stopped_ns;
-  account.held_ns += turns_ns + rest_ns + stopped_ns;
+  const double at_work_ns = std::min(cause.held_as_work_ns, account.work_ns);
+  account.work_ns -= at_work_ns;
+  account.stopped_at_work_ns += at_work_ns;
+  account.held_ns += turns_ns + rest_ns + stopped_ns + at_work_ns;
 }
 
 }  // namespace laggard::analysis

@@ -12,7 +12,7 @@ struct Account {
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
   double turns_ns = 0;          // Waiting because processes take turns, or their phases cancel.
   double communication_ns = 0;  // The rest of the waiting.
-  double held_ns = 0;           // Waiting for a process that could not run.
+  double held_ns = 0;           // Stopped, or waiting for a process that could not run.
   double hung_ns = 0;           // Waiting while the whole run stood still.
   double undecided_ns = 0;      // Work or waiting: the tracer could not tell.
   double untimed_ns = 0;        // In no region.
@@ -24,6 +24,8 @@ struct Account {
   double unlisted_ns = 0;
   // So much of the imbalance may have cost nothing.
   double harmless_ns = 0;
+  // So much of `held_ns` lies in work regions.
+  double stopped_at_work_ns = 0;
   // So much of the work is waiting for heavier processes.
   double hidden_ns = 0;
   // What even work would save. Teams that run ahead may do their waiting in a later part of the

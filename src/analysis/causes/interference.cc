@@ -133,6 +133,23 @@ void place_stop(const Replay& replay, Cause& cause) {
   cause.held_as_imbalance_ns = std::max(ns, 0.0);
 }
 
+// The mean rank's time in work regions beyond that for which it could run at all.
+double stopped_at_work_ns(const Replay& replay, std::span<const double> shares,
+                          const Cause& cause) {
+  const Removal& removal = cause.removals[0];
+  const auto ranks = thinned<uint32_t>(cause.finding.ranks, kFewRanks);
+  const std::vector<size_t> columns = work_columns(replay.trace);
+  const auto beyond_ns = [&](size_t plane) {
+    const Moment& moment = replay.moment(plane);
+    const double running_ns =
+        (1 - shares[replay.sample.moment_of(plane)]) * length_ns(moment) / moment.steps.count;
+    return mean(mapped(replay.recorded.totals(plane, columns, ranks),
+                       [&](double ns) { return std::max(ns - running_ns, 0.0); }));
+  };
+  return dot(removal.weights, mapped(removal.planes, beyond_ns)) * cause.finding.ranks.size() /
+         replay.rank_count();
+}
+
 // All of the cause's ranks lose the `shares` of each moment that the `worst` rank lost.
 void measure(const Replay& replay, uint32_t worst, std::span<const double> shares,
              std::span<const uint32_t> spared, Cause& cause) {
@@ -187,6 +204,7 @@ void measure(const Replay& replay, uint32_t worst, std::span<const double> share
       ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most));
   });
   if (finding.kind != Kind::kStopped) return;
+  cause.held_as_work_ns = stopped_at_work_ns(replay, shares, cause);
   place_stop(replay, cause);
   set_standstill_aside(replay, cause);
 }

@@ -171,7 +171,8 @@ std::vector<AccountPart> parts_of(const Report& report) {
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
   // Without a clock, that comes from the longest rank's decoded sum.
   const bool decoded = report.series.longest_over_mean > 1;
-  return {{"work", "work", of.work_ns, of.work_ns, of.work_ns + of.undecided_ns},
+  return {{"work", "work", of.work_ns, of.work_ns,
+           of.work_ns + of.undecided_ns + of.stopped_at_work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns,
            std::max(of.imbalance_ns - of.harmless_ns, 0.0),
            of.imbalance_ns + of.unlisted_ns + of.undecided_ns, true},
@@ -189,8 +190,7 @@ std::vector<AccountPart> parts_of(const Report& report) {
            of.communication_ns + of.undecided_ns, true},
           {"undecided", "work or waiting that the tracer could not tell apart", of.undecided_ns,
            of.undecided_ns, of.undecided_ns},
-          {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns,
-           true},
+          {"held", "lost while a process could not run", of.held_ns, of.held_ns, of.held_ns, true},
           {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
           {"dead", "lost with processes that died", of.dead_ns, of.dead_ns, of.dead_ns},

@@ -57,8 +57,9 @@ struct Cause {
   // taking turns.
   double held_ns = 0;
   double held_as_turns_ns = 0;
-  double held_as_imbalance_ns =
-      0;                   // What the mean rank waited for ranks that were stopped at work.
+  // What the mean rank waited for ranks that were stopped at work, and was so stopped itself.
+  double held_as_imbalance_ns = 0;
+  double held_as_work_ns = 0;
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
   double stalled_ns = 0;   // The sum of stalls that span several ticks.
 
