@@ -162,6 +162,9 @@ def most_of_all(read: Reading, region: str) -> None:
       r"( at last)?, against (?:{D}|{P}|none)( on average)? at (?:first|other times)")
 def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str, mean: str) -> None:
     finding, line = read.finding, read.line(read.finding["region"])[:, read.among()]
+    if finding["claim"]["peers"]:
+        line = read.line(finding["region"])[:, numbers_in(finding["claim"]["peers"])]
+        read.check("slowdown of some", ", apart from rank" in read.sentence or " ranks" in read.sentence)
     steps = numbers_in(finding["claim"]["steps"])
     part = next(of for of in reversed(read.report["parts"]) if of["first_step"] <= steps[0])
     others = (np.arange(finding["steps"] // 8 + 1) + finding["first_step"] if drift
@@ -172,6 +175,28 @@ def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, us
     true = line[others][read.truth.saved[others]].mean() if mean else np.median(line[others].mean(1))
     read.near("time without a slowdown", usual or usual_share or 0.0, true / unit, ESTIMATE,
               0.02 * line[steps].mean() / unit)
+
+
+@says(r"^The time climbs from about step (\d+), and falls back (?:at steps? ([\d, ]+)|\d+ times, first at step (\d+))")
+def falls_back(read: Reading, start: str, falls: str, first: str) -> None:
+    work, steps = read.work.mean(1), [int(step) for step in (falls or first).split(", ")]
+    early, late = np.array_split(work[int(start):steps[0]], 2)
+    read.check("climbs", np.median(late) > np.median(early))
+    read.check("falls back", all(np.median(work[step - 3:step]) > np.median(work[step:step + 3]) for step in steps))
+
+
+@says(r"^The mean process then had {N} times the (.+)\.$")
+def more_units(read: Reading, told: str, count: str) -> None:
+    finding, units = read.finding, read.program.counts[count].mean(1)
+    steps = numbers_in(finding["claim"]["steps"])
+    usual = (units[finding["first_step"]:][:finding["steps"] // 8 + 1] if " at last" in finding["text"]
+             else np.delete(units, steps))
+    read.near("units of a slowdown", told, units[steps].mean() / usual.mean(), ESTIMATE)
+
+
+@says(r"^That is why\.$")
+def that_is_why(read: Reading) -> None:
+    """check_nature tests it."""
 
 
 @says(r"no process worked")

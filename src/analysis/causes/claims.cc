@@ -84,7 +84,7 @@ Readings read(const Replay& replay, const Claim& claim, Readings readings) {
 
 // All ranks beside their own usual time. The exact series has both, but of steps that lost their
 // lists it has only the mean.
-Readings read_all(const Replay& replay, const Finding& finding, Readings readings) {
+Readings read_all(const Replay& replay, const Finding& finding, Claim& claim, Readings readings) {
   const Series& series = replay.series;
   const auto mean_ns = [&, columns = columns_in(replay.trace, finding.column)](size_t moment) {
     return sum(mapped(columns, [&](size_t of) { return series.load_of(moment, of).mean_ns; })) /
@@ -98,6 +98,7 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
                                              &Reading::place);
   };
   const auto usual = filtered(indexes(series.moments.size()), is_usual);
+  claim.usual_steps = merged(mapped(usual, [&](size_t of) { return series.moments[of].steps; }));
   const auto usual_ns =
       mapped(usual, [&](size_t of) { return mean_ns(of) / unit_of(series, series.moments[of]); });
   const auto steps = mapped(usual, [&](size_t of) { return series.moments[of].steps.count; });
@@ -604,8 +605,8 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
   if (readings.empty() || (kind != Kind::kSlowdown && (claim.ranks.empty() || claim.peers.empty())))
     return false;
   check_sampled_names(replay, readings, claim, finding);
-  readings =
-      kind == Kind::kSlowdown ? read_all(replay, finding, readings) : read(replay, claim, readings);
+  readings = kind == Kind::kSlowdown ? read_all(replay, finding, claim, readings)
+                                     : read(replay, claim, readings);
   return compare(replay, std::move(claim), readings, finding);
 }
 

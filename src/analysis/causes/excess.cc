@@ -143,6 +143,7 @@ std::optional<Excess> find_excess(const query::Trace& trace, const Series& serie
       (std::min(trace.tiling().tile_ranks, trace.ranks()) + kValuesLikeList) * kBlockSteps *
       static_cast<double>(series.regions.size());
   choose(stays, std::max(static_cast<size_t>(kMostValues / block_values), kLeastBlocks));
+  const bool has_exact_totals = !to_a_group && !has_decoded_totals(trace, series);
   query::Attempts attempts;
   const auto parts = query::parallel_map(stays.size(), [&](size_t i) {
     std::vector<Bounded> own;
@@ -151,7 +152,7 @@ std::optional<Excess> find_excess(const query::Trace& trace, const Series& serie
       stays[i].weight = 0;
       own = without_reading(trace, series, stays[i]);
     }
-    narrow_by_total(stays[i].all_work_ns, own);
+    if (has_exact_totals) narrow_by_total(stays[i].all_work_ns, own);
     return own;
   });
   const double read_ns = sum_of(stays, [](const Stay& of) { return of.weight * of.all_work_ns; });

@@ -59,7 +59,7 @@ struct Saving {
 };
 
 // A comparison that was measured on the untouched values, and that anyone can test. One without
-// ranks compares all with their own usual time.
+// ranks compares all with their own usual time, and measures that on its peers if it has any.
 struct Claim {
   std::optional<size_t> column = {};  // With the regions inside it. Empty for all work.
   std::vector<uint32_t> ranks = {};
@@ -69,6 +69,7 @@ struct Claim {
   double ns = 0;
   double peers_ns = 0;
   double step_ns = 0;
+  std::vector<StepRange> usual_steps = {};  // Those that show the usual time.
 
   double excess_ns() const { return ns - peers_ns; }
 };
@@ -122,6 +123,7 @@ struct Finding {
   bool is_uncounted = false;    // Of load that moves: the trace's counts plainly do not follow it.
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
+  std::vector<uint64_t> falls = {};  // Of a slowdown that climbs: the steps at which it fell back.
   uint64_t touched_steps = 0;
   uint64_t measured_steps = 0;  // Zero unless its figures are of only so many of its steps.
   uint64_t period = 0;
@@ -143,6 +145,8 @@ struct Finding {
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<Saving> dealt_out = {};
   std::optional<Saving> alone = {};  // If no other finding is fixed. Empty if that is not known.
+  // Of one group's finding, if another would then set the run's pace: what that group alone gains.
+  std::optional<Saving> own_gain = {};
 
   std::optional<Reason> reason = {};  // Empty unless the counts tell.
 

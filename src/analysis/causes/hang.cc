@@ -222,6 +222,10 @@ double time_after_steps_ns(const query::Trace& trace, const Series& series,
   return static_cast<double>(std::max<int64_t>(ns, 0));
 }
 
+double least_hang_ns(const Series& series) {
+  return std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(series));
+}
+
 std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,
                                                     std::optional<size_t> group) {
   if (!reaches_the_end(trace, series) || series.in_ticks()) return std::nullopt;
@@ -233,8 +237,7 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
   const auto ns = static_cast<double>(std::min(
       hung_for_ns(all),
       have_all_ended ? lived_on_ns(trace, trace.endings().deaths).value_or(INT64_MAX) : INT64_MAX));
-  if (ns < std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(series)))
-    return std::nullopt;
+  if (ns < least_hang_ns(series)) return std::nullopt;
 
   const uint64_t end = series.moments.back().steps.end();
   const auto is_stuck = [&](const Whereabouts& of) {

@@ -19,6 +19,9 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
 double time_after_steps_ns(const query::Trace& trace, const Series& series,
                            std::optional<size_t> group);
 
+// A run may well be ended in the middle of a shorter wait.
+double least_hang_ns(const Series& series);
+
 // A hang that fills that time, and so is in no moment. Its part has no steps.
 std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,
                                                     std::optional<size_t> group);

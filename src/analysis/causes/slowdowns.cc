@@ -6,6 +6,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/fit/course.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/series/climbs.h"
 
 namespace laggard::analysis {
 namespace {
@@ -158,6 +159,27 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                                                                   : when;
 }
 
+// No one spell or drift fits work that climbs and falls back. Its yardstick is the foot of the
+// climbs.
+std::optional<Cause> slowdown_that_falls_back(const Replay& replay) {
+  const Climbs climbs = find_climbs(replay.series);
+  if (climbs.falls.empty()) return std::nullopt;
+  const auto is_raised = [&](uint32_t of) { return climbs.is_raised[replay.sample.moment_of(of)]; };
+  std::vector<uint32_t> planes = filtered(replay.all_planes(), is_raised);
+  const bool is_one = !planes.empty() && planes.back() - planes.front() + 1 == planes.size();
+  std::optional<Cause> cause =
+      slowdown(replay, {is_one ? Shape::kSpell : Shape::kScattered, std::move(planes)}, false,
+               common_ns(replay, false));
+  if (!cause) return std::nullopt;
+  scale_down(replay, *cause);
+  const auto step_of = [&](size_t moment) { return replay.series.moments[moment].steps.first; };
+  Finding& finding = cause->finding;
+  finding.falls = mapped(climbs.falls, step_of);
+  finding.climbing_steps =
+      finding.steps.first - std::min(step_of(climbs.start), finding.steps.first);
+  return cause;
+}
+
 }  // namespace
 
 void scale_down(const Replay& replay, Cause& cause) {
@@ -208,6 +230,9 @@ Causes find_slowdowns(const Replay& replay, std::span<const Cause> known, bool r
   if (replay.planes() <= 2 * kStallSteps + 1 || series.moments[0].by_clock != series.in_ticks())
     return {};
   Candidates found(replay);
+  if (!recurring) {
+    if (std::optional<Cause> cause = slowdown_that_falls_back(replay)) found.all.push_back(*cause);
+  }
   for (const bool in_waits : {false, true}) {
     // Another spell counts if it is about as high, and no mere flank of the last.
     for (double least = 0; in_waits || !series.in_ticks();) {

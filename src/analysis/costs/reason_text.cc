@@ -56,6 +56,9 @@ std::string reason_sentence(const query::Trace& trace, const Finding& finding) {
   if (finding.is_uncounted) return " The counts do not explain it.";
   const Reason reason = finding.reason.value_or(Reason{});
   if (!reason.count) return "";
+  if (finding.kind == Finding::Kind::kSlowdown)
+    return fmt::format(" The mean process then had {:.2f} times the {}. That is probably why.",
+                       reason.times, printable(trace.counts()[*reason.count]));
   if (!finding.claim)
     return fmt::format(" Its time follows the {}, at {} each.",
                        printable(trace.counts()[*reason.count]), cost_text(reason.unit_ns));

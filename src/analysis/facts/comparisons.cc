@@ -103,6 +103,22 @@ void take_figures(const Run& run, std::span<const Reading> readings, Finding& fi
   finding.excess_ns = claim.excess_ns();
 }
 
+// Gives a slowdown the figures of the other ranks, if those tell another story than the mean of
+// all.
+void leave_out_named(const Run& run, const Evidence& then, const Evidence& usual,
+                     Finding& finding) {
+  Claim& claim = finding.claim.value();
+  if (then.readings.empty() || usual.readings.empty()) return;
+  const double ns = mean_of(then.readings, &Reading::peers_ns);
+  const double usual_ns = run.series.is_unlisted()
+                              ? mean_of(usual.readings, &Reading::peers_ns)
+                              : median(mapped(usual.readings, &Reading::peers_ns));
+  if (ns - usual_ns > kNotablyLess * claim.excess_ns()) return;
+  std::tie(claim.peers, claim.ns, claim.peers_ns) = std::tuple(run.unnamed, ns, usual_ns);
+  finding.excess_ns = claim.excess_ns();
+  if (!then.is_whole) finding.measured_steps = std::llround(sum_of(then.readings, &Reading::steps));
+}
+
 }  // namespace
 
 Question question_of_comparison(const Run& run, const Finding& finding) {
@@ -148,7 +164,17 @@ bool check_comparison(const Run& run, const Evidence& evidence, Finding& finding
   return true;
 }
 
-bool check_slowdown(const Run& run, Finding& finding) {
+std::vector<Question> questions_of_slowdown(const Run& run, const Finding& finding) {
+  const Claim& claim = finding.claim.value();
+  if (run.unnamed.empty() || run.series.in_ticks() || claim.usual_steps.empty()) return {};
+  const auto question = [&](std::span<const StepRange> steps) {
+    return Question{
+        columns_in(run.trace, claim.column), {}, run.unnamed, moments_in(run.series, steps)};
+  };
+  return {question(claim.steps), question(claim.usual_steps)};
+}
+
+bool check_slowdown(const Run& run, std::span<const Evidence> evidence, Finding& finding) {
   const Claim& claim = finding.claim.value();
   const std::vector<size_t> columns = columns_in(run.trace, claim.column);
   const Readings readings = mapped(moments_in(run.series, claim.steps), [&](uint32_t moment) {
@@ -157,6 +183,7 @@ bool check_slowdown(const Run& run, Finding& finding) {
     return Reading{moment, steps, sum_of(columns, mean_ns) / steps, claim.peers_ns};
   });
   take_figures(run, readings, finding);
+  if (!evidence.empty()) leave_out_named(run, evidence[0], evidence[1], finding);
   return claim.excess_ns() > kLeastSaving * claim.peers_ns;
 }
 

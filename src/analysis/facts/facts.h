@@ -14,6 +14,7 @@ struct Run {
   const Series& series;
   bool was_searched_whole = true;     // Or else the searches saw only some of its steps.
   std::vector<StepRange> stops = {};  // In which ranks were stopped. They show nobody's usual pace.
+  std::vector<uint32_t> unnamed = {};  // The ranks that no finding holds against their peers.
 
   std::vector<StepRange> steps_of(std::span<const Reading> readings) const {
     return merged(
@@ -25,8 +26,10 @@ struct Run {
 Question question_of_comparison(const Run& run, const Finding& finding);
 bool check_comparison(const Run& run, const Evidence& evidence, Finding& finding);
 
-// "All processes took so long then." The exact series has that.
-bool check_slowdown(const Run& run, Finding& finding);
+// "All processes took so long then." The exact series has that. But ranks that are slow for a
+// reason of their own may distort the mean, so the others are asked too if there are such.
+std::vector<Question> questions_of_slowdown(const Run& run, const Finding& finding);
+bool check_slowdown(const Run& run, std::span<const Evidence> evidence, Finding& finding);
 
 // "They lost so much at a time, in so many steps." `peers` all do the same job.
 Question question_of_stalls(const Run& run, const Finding& finding,

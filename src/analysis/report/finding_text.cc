@@ -11,6 +11,7 @@
 #include "analysis/report/wording.h"
 #include "analysis/sample/peers.h"
 #include "analysis/wording/figures.h"
+#include "analysis/wording/places.h"
 #include "model/sequences.h"
 
 namespace laggard::analysis {
@@ -157,8 +158,10 @@ struct Writer {
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.{}", who,
                            was, lost, over, when(), crowding());
       case Kind::kStopped:
-        return fmt::format("{} {} stopped by a signal or a debugger for {}{}, {}.", who, was, lost,
-                           place, when());
+        // An agent that was suspended too can only infer the stop.
+        return fmt::format(
+            "{} did not run for {}{}, {}. A signal or a debugger probably stopped {}.", who, lost,
+            place, when(), finding.ranks.size() == 1 ? "it" : "them");
       case Kind::kSlowdown:
         return slowdown(place);
       case Kind::kStandstill:
@@ -297,6 +300,8 @@ struct Writer {
   std::string in(std::optional<size_t> column) const {
     if (!column) return "";
     const Region& region = trace.regions()[*column];
+    if (finding.claim && may_lie_inside(trace, *column, finding.excess_ns * finding.touched_steps))
+      return " somewhere in " + printable(region.name);
     const bool placed = !region.source.empty() && region.nature != Nature::kStripped;
     return fmt::format(" in {}{}", printable(region.name),
                        placed ? " (" + printable(region.source) + ")" : "");
@@ -357,13 +362,33 @@ struct Writer {
     const bool drift = finding.shape == Shape::kDrift;
     const bool is_widened = report.series.is_unlisted();
     return fmt::format(
-        "all processes {}{} {}: {}{} on average{}, against {} {}.",
+        "all processes {}{} {}: {}{} on average{}, against {} {}{}.{}",
         !drift           ? "took longer"
         : finding.steady ? "got steadily slower"
                          : "got slower",
         place, when(), amount(claim.ns), by_clock ? " of the time" : each, drift ? " at last" : "",
         claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
-        fmt::format("{}at {}", is_widened ? "on average " : "", drift ? "first" : "other times"));
+        fmt::format("{}at {}", is_widened ? "on average " : "", drift ? "first" : "other times"),
+        claim.peers.empty() ? "" : ", apart from " + numbers_text(left_out(claim)), climbs());
+  }
+
+  std::vector<uint32_t> left_out(const Claim& claim) const {
+    const auto is_left_out = [&](uint32_t rank) {
+      return !std::ranges::binary_search(claim.peers, rank) &&
+             (!report.group || trace.group_of(rank) == report.group);
+    };
+    return filtered(all_but({}, trace.ranks()), is_left_out);
+  }
+
+  std::string climbs() const {
+    const std::vector<uint64_t>& falls = finding.falls;
+    if (falls.empty()) return "";
+    const std::string when =
+        falls.size() <= kMostListed
+            ? fmt::format("at step{} {}", falls.size() > 1 ? "s" : "", fmt::join(falls, ", "))
+            : fmt::format("{} times, first at step {}", falls.size(), falls[0]);
+    return fmt::format(" The time climbs from about step {}, and falls back {}.",
+                       finding.steps.first - finding.climbing_steps, when);
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {

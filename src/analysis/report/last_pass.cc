@@ -4,6 +4,7 @@
 
 #include "analysis/causes/causes.h"
 #include "analysis/costs/cost_model.h"
+#include "analysis/costs/growth.h"
 #include "analysis/facts/facts.h"
 #include "analysis/patterns/structure.h"
 #include "analysis/report/sums.h"
@@ -35,11 +36,25 @@ std::vector<uint32_t> peers_of(const Report& report, const Finding& finding) {
                       : all_but({}, report.trace.ranks());
 }
 
+// Empty unless the findings name some, and at most half of the ranks of a run with one group.
+std::vector<uint32_t> unnamed_ranks(const Report& report, std::span<const Finding> findings) {
+  const auto is_unnamed = [&](uint32_t rank) {
+    return std::ranges::none_of(findings,
+                                [&](const Finding& of) { return of.claim && of.names(rank); });
+  };
+  const std::vector<uint32_t> ranks = filtered(peers_of(report, {}), is_unnamed);
+  const bool is_yardstick =
+      ranks.size() < report.rank_count && 2 * ranks.size() >= report.rank_count;
+  return is_yardstick && report.groups.empty() ? ranks : std::vector<uint32_t>();
+}
+
 std::vector<Question> questions_of(const Run& run, const Finding& finding,
                                    std::span<const uint32_t> peers) {
   switch (facts_of(finding)) {
     case Facts::kComparison:
       return {question_of_comparison(run, finding)};
+    case Facts::kSlowdown:
+      return questions_of_slowdown(run, finding);
     case Facts::kStalls:
       return {question_of_stalls(run, finding, peers)};
     case Facts::kLoad:
@@ -66,7 +81,7 @@ bool check_facts(const Run& run, std::span<const Evidence> evidence,
     case Facts::kComparison:
       return check_comparison(run, evidence[0], finding);
     case Facts::kSlowdown:
-      return check_slowdown(run, finding);
+      return check_slowdown(run, evidence, finding);
     case Facts::kStalls:
       if (finding.ranks.empty()) check_regions_of_all(run, finding);
       return check_stalls(run, evidence[0], finding);
@@ -119,7 +134,8 @@ void check_findings(const Effort& effort, Report& report) {
     return of.kind == Kind::kStopped && of.shape == Shape::kSpell;
   };
   const Run run = {report.trace, report.series, report.searched_whole,
-                   mapped(filtered(proposed, is_stop), &Finding::steps)};
+                   mapped(filtered(proposed, is_stop), &Finding::steps),
+                   unnamed_ranks(report, proposed)};
   const auto peers = mapped(proposed, [&](const Finding& of) { return peers_of(report, of); });
   const auto questions = mapped(indexes(proposed.size()),
                                 [&](size_t i) { return questions_of(run, proposed[i], peers[i]); });
@@ -132,6 +148,9 @@ void check_findings(const Effort& effort, Report& report) {
         std::exchange(rest, rest.subspan(questions[i].size())).first(questions[i].size());
     if (check_facts(run, own, peers[i], finding) && has_its_place(report, own, finding)) {
       check_diagnosis(report.trace, peers[i].size(), finding);
+      // The counts' sums are those of all groups.
+      if (facts_of(finding) == Facts::kSlowdown && !report.group)
+        finding.reason = reason_of_slowdown(report.trace, report.series, finding.claim.value());
       report.findings.push_back(std::move(finding));
     } else {
       report.leftover.ns += finding.dealt_out.value_or(finding.saving()).ns;

@@ -40,6 +40,26 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
   }
 }
 
+// The run lasts at least as long as any rank works. If a group's ranks meet in every step, it lasts
+// as long as the slowest of each step do.
+std::optional<OtherGroup> busiest_other_group(const query::Trace& trace, size_t own,
+                                              const Sample& sample, const Series& series) {
+  std::optional<OtherGroup> busiest;
+  const std::vector<size_t> columns = work_columns(trace);
+  for (const Group& group : trace.groups()) {
+    if (&group == &trace.groups()[own]) continue;
+    const std::vector<uint32_t> ranks = rank_list(group.ranks);
+    const double least_ns = std::ranges::max(sample.over_run(columns, ranks));
+    const double most_ns = sum_over(sample.planes(), [&](size_t plane) {
+      return sample.weight(plane) * largest(sample.totals(plane, columns, ranks));
+    });
+    const auto left_ns = [&](double ns) { return std::max(series.wall_ns - ns, 0.0); };
+    if (!busiest || left_ns(most_ns) < busiest->room.ns)
+      busiest = {group.name, {left_ns(most_ns), left_ns(most_ns), left_ns(least_ns)}};
+  }
+  return busiest;
+}
+
 // The same run as if it had no clock.
 Series by_sums(Series series) {
   series.source = series.has_waits ? WallSource::kSums : WallSource::kSupposed;
@@ -252,7 +272,10 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   const bool searches_values = search.searches_all_values();
   if (searches_values) stragglers = search.finish();
   Sample sample(trace, series, effort);
-  if (group) narrow_to(trace, *group, sample, series);
+  if (group) {
+    other_group = busiest_other_group(trace, *group, sample, series);
+    narrow_to(trace, *group, sample, series);
+  }
   if (series.wall_ns == 0) series = by_sums(std::move(series));
   if (series.work.max_ns > 0) least_wall_ns = measure_longest_rank(trace, group, sample, series);
   // Explaining leaves workers idle now and then, so the tables are made beside it.

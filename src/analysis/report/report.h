@@ -25,6 +25,12 @@ struct GroupLoad {
   Load work;
 };
 
+// The busiest of the groups that a report of one leaves out.
+struct OtherGroup {
+  std::string name;
+  Saving room;  // By how much the run can get shorter before that group sets its pace.
+};
+
 // The selection's steps and group narrow everything. Its regions and ranks narrow the tables;
 // totals and findings stay those of all.
 struct Report {
@@ -58,6 +64,7 @@ struct Report {
   Leftover leftover;
   std::optional<Remedies> remedies;
   std::vector<GroupLoad> groups;
+  std::optional<OtherGroup> other_group;
   std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.
 
   std::vector<Load> loads;             // By column, among the groups that work there.

@@ -234,6 +234,8 @@ Section culprits(const Report& report, size_t rows) {
   section.title += cut_text(section.table.rows.size(), count_slowest(report.ranks));
   if (report.series.is_unlisted())
     section.title += " (estimates: a widened window's slowest counts for all its steps)";
+  else if (has_decoded_totals(report.trace, report.series))
+    section.title += " (estimates, from decoded values)";
   std::vector<std::string> each;
   for (const Culprit& host : first_of(report.hosts, rows)) {
     if (host.slowest_steps == 0 || hosts.names.size() == 1) break;
@@ -257,6 +259,7 @@ std::string exactness_text(const Report& report) {
       "{} estimates, from decoded values{}.",
       report.group ? "A group's figures are"
       : moments < report.series.saved_steps || report.account.harmless_ns > 0 ||
+              has_decoded_totals(report.trace, report.series) ||
               std::abs(report.account.imbalance_ns - report.series.work.imbalance_ns()) >= 1
           ? "Work is exact. Findings, savings and the split of the waiting are"
           : "Work and imbalance are exact. Findings, savings and the split of other waiting are",

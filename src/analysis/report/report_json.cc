@@ -69,6 +69,8 @@ Json remedies_json(const Report& report) {
       {"steps", of.steps.count},
       {"uneven_ns", std::round(of.uneven_ns)},
       {"weights_ns", std::round(of.weights.ns)},
+      {"weights_least_ns", std::round(of.weights.least_ns)},
+      {"weights_most_ns", std::round(of.weights.most_ns)},
       {"spot_weights_ns", of.spot ? Json(std::round(of.spot->ns)) : Json()},
       {"unsavable_ns", std::round(of.unsavable_ns)},
       {"intervals",
@@ -79,6 +81,8 @@ Json remedies_json(const Report& report) {
            })},
       {"interval_steps", of.advice ? Json(of.advice->steps) : Json()},
       {"saved_ns", std::round(of.advice ? of.advice->saved_ns : 0)},
+      {"least_saved_ns", std::round(of.advice ? of.advised.least_ns : 0)},
+      {"most_saved_ns", std::round(of.advice ? of.advised.most_ns : 0)},
       {"current_interval_steps", or_null(own.period != 0, own.period)},
       {"cost_ns", own.cost_ns ? Json(std::round(*own.cost_ns)) : Json()},
       {"region", region_name(report.trace, own.column)},
@@ -100,6 +104,7 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"first_step", finding.steps.first},
           {"steps", finding.steps.count},
           {"touched_steps", finding.touched_steps},
+          {"after_steps", finding.follows_steps},
           {"period", or_null(finding.period != 0, finding.period)},
           {"when", text.when},
           {"ranks", finding.ranks},
@@ -232,8 +237,8 @@ void add_tables(const Report& report, Json& json) {
                 {"inclusive_ns", std::round(of.inclusive_ns)}};
   });
   json["change"] = change_json(report.change);
-  json["processes_exact"] =
-      !report.group && report.series.moments.size() == report.series.saved_steps;
+  json["processes_exact"] = !report.group && !has_decoded_totals(trace, report.series) &&
+                            report.series.moments.size() == report.series.saved_steps;
   json["process_count"] = report.ranks.size();
   json["processes"] = array_of(
       report.ranks, [&](const Culprit& of) { return process_json(report, of); }, kJsonRows);

@@ -63,6 +63,10 @@ std::string_view advice(const Report& report, const Finding& finding) {
       return finding.reason ? "cut the partitions so that they send less"
                             : "see whom they exchange messages with";
     case Kind::kSlowdown:
+      if (finding.reason)
+        return "see whether the problem is meant to grow, and needs more processes";
+      if (!finding.falls.empty())
+        return "look for what piles up, and for what clears it at those steps";
       return "look at what all share, such as the file system or the size of the problem";
     case Kind::kGrowsToRegrid:
     case Kind::kFront:
@@ -114,6 +118,11 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
   text += finding.masked ? ", and clears the way for what follows." : ".";
   if (dealt_less && is_nothing(*finding.dealt_out))
     text += " Dealing that work out among the others would probably save next to nothing.";
+  if (finding.own_gain) {
+    text += fmt::format(" This group would probably need {} less, but then {} sets the pace.",
+                        saving_text(report, *finding.own_gain),
+                        printable(report.other_group.value().name));
+  }
   // Each figure is for after the findings above. That goes unsaid only if it surely makes no odds.
   const bool may_depend =
       finding.kind >= Kind::kGrowsToRegrid ||

@@ -74,6 +74,35 @@ void settle_remedies(double most_ns, double wall_ns, Remedies& remedies) {
   remedies.advice->saved_ns = remedies.advised.ns;
 }
 
+// One group's fixes shorten the run only until another group sets its pace.
+void settle_with_other_group(Saving room, Report& report) {
+  const auto within = [](const Saving& of, const Saving& top) {
+    return Saving{std::min(of.ns, top.ns), std::min(of.least_ns, top.least_ns),
+                  std::min(of.most_ns, top.most_ns)};
+  };
+  if (std::optional<Remedies>& remedies = report.remedies) {
+    remedies->weights = within(remedies->weights, room);
+    remedies->advised = within(remedies->advised, room);
+    if (remedies->spot) remedies->spot = within(*remedies->spot, room);
+    remedies->unsavable_ns = std::min(remedies->unsavable_ns, room.ns - remedies->weights.ns);
+    for (Interval& of : remedies->intervals) of.saved_ns = std::min(of.saved_ns, room.ns);
+    if (remedies->advice) remedies->advice->saved_ns = remedies->advised.ns;
+  }
+  for (Finding& finding : report.findings) {
+    // Nobody works through a hang, and it is no part of the steps' time.
+    if (finding.kind == Finding::Kind::kStandstill) continue;
+    const Saving own = finding.saving();
+    const Saving saving = within(own, room);
+    if (saving.ns < kNotablyLess * own.ns) finding.own_gain = own;
+    finding.set_saving(saving);
+    for (std::optional<Saving>* of : {&finding.dealt_out, &finding.alone}) {
+      if (*of) *of = within(**of, room);
+    }
+    room = {room.ns - saving.ns, std::max(room.least_ns - saving.most_ns, 0.0),
+            room.most_ns - saving.least_ns};
+  }
+}
+
 }  // namespace
 
 uint32_t stages_of(const Report& report) {
@@ -156,6 +185,7 @@ void settle_sums(Report& report) {
   report.leftover =
       report.leftover.at_most(std::min({run.left_ns(), imbalance.left_ns(), waited_ns}));
   if (report.remedies) settle_remedies(most_ns, report.series.wall_ns, *report.remedies);
+  if (report.other_group) settle_with_other_group(report.other_group->room, report);
 }
 
 }  // namespace laggard::analysis

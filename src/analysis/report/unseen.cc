@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "analysis/causes/hang.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 
@@ -70,12 +71,13 @@ void add_steps(const Report& report, std::vector<Unseen>& all) {
 void add_tails(const Report& report, std::vector<Unseen>& all) {
   if (!leaves_time_out(report)) return;
   const bool finished = report.trace.state() == "finished" && report.trace.whereabouts().empty();
+  const bool may_have_hung = !finished && report.left_out_ns >= least_hang_ns(report.series);
   all.push_back(
       {"tails",
        fmt::format(
            "Processes went on for up to {} after their last saved steps{}. No "
            "figure here has that time; `laggard info` {}.",
-           duration_text(report.left_out_ns), finished ? "" : ", and may have hung",
+           duration_text(report.left_out_ns), may_have_hung ? ", and may have hung" : "",
            finished ? "has any of it that they spent in regions" : "says where they were")});
 }
 

@@ -122,6 +122,13 @@ TEST(Unseen, AKillInTheMiddleOfAStepIsNoHang) {
   EXPECT_THAT(answer.page(), HasSubstr("No process or host stands out."));
 }
 
+TEST(Unseen, RanksThatALauncherEndsASecondAfterADeathHaveNotHung) {
+  const Answer answer(killed_after_steps(1'100, waiting_for_rank_3(State::kDead, "relax")));
+  EXPECT_THAT(find_unseen(answer.report).at(0).text, HasSubstr("after their last saved steps."));
+  const Answer busy(killed_after_steps(21'600, {{{{0, 4}}, 4, State::kDead, "relax"}}));
+  EXPECT_THAT(find_unseen(busy.report).at(0).text, HasSubstr("may have hung"));
+}
+
 TEST(Unseen, AnEndlessLoopIsAHangAndNoWorkToDealOut) {
   const Answer answer(hung(false));
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();

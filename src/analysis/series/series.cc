@@ -80,6 +80,13 @@ bool lacks_waits(const Series& series) {
 
 }  // namespace
 
+bool has_decoded_totals(const query::Trace& trace, const Series& series) {
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  return !query::lists_hold_every_rank(trace) &&
+         std::ranges::any_of(indexes(blocks.first, blocks.end()),
+                             [&](size_t of) { return trace.has_outdated_totals(of); });
+}
+
 uint32_t newcomers(const Moment& earlier, const Moment& later) {
   return std::ranges::count_if(later.slowest(), [&](const RankValue& entry) {
     return std::ranges::count(earlier.slowest(), entry.rank, &RankValue::rank) == 0;

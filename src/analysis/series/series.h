@@ -92,6 +92,10 @@ Series read_series(const query::Trace& trace, StepRange steps,
                    const std::function<void(size_t block, const Summary&)>& visit,
                    std::span<const Unreadable> left_out = {});
 
+// Whether the ranks with most work are known only from decoded values in some of its blocks, since
+// a region's kind was settled otherwise after them.
+bool has_decoded_totals(const query::Trace& trace, const Series& series);
+
 // How many of the later moment's slowest ranks were not among the earlier one's.
 uint32_t newcomers(const Moment& earlier, const Moment& later);
 
