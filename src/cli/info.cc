@@ -133,8 +133,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   if (const std::string tails = query::tails_text(trace.endings()); !tails.empty())
     line("Tails", tails);
   if (!trace.hang_note().empty())
-    line("In a hang",
-         "since the last saved step, " + query::tails_text({.tails = trace.hang_note()}));
+    line("In a hang", "when last noted, since the last saved step, " +
+                          query::tails_text({.tails = trace.hang_note()}));
   if (!trace.whereabouts().empty()) line("At the end", query::whereabouts_text(trace));
   line("Values", bounds_text(trace));
   line("Size", stored_text(trace));

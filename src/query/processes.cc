@@ -71,6 +71,11 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
   if (!manifest.has_end()) return;
   whereabouts_ = end.how() == format::End::CLOSED ? at_last_block_
                                                   : read_whereabouts(end.whereabouts(), ranks_);
+  const uint32_t ended = sum_of(whereabouts_, [](const Whereabouts& some) {
+    return some.broke_off() || some.state == Whereabouts::State::kFinished ? some.count : 0;
+  });
+  if (ended == ranks_ && !endings().tails.empty() && endings().lost_tails.empty())
+    hang_note_.clear();
 }
 
 void Processes::place_the_dead(std::span<const Region> regions) {

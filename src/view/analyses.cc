@@ -39,7 +39,16 @@ json describe_episodes(const analysis::Stragglers& found) {
                         {"elsewhere_ns", episode.elsewhere_ns},
                         {"exact", episode.exact}});
   }
-  return {{"episodes", std::move(episodes)}, {"limits", analysis::describe_limits(found)}};
+  std::vector<std::string> limits = analysis::describe_limits(found);
+  if (found.episodes.size() > kListedEpisodes) {
+    limits.insert(
+        limits.begin(),
+        fmt::format("These are the worst {} of {}. `laggard stragglers --json` lists all.",
+                    kListedEpisodes, count_text(found.episodes.size(), "episode")));
+  }
+  if (found.spells.size() > kMostStalls)
+    limits.push_back(fmt::format("Only the worst {} are drawn.", count_text(kMostStalls, "stall")));
+  return {{"episodes", std::move(episodes)}, {"limits", std::move(limits)}};
 }
 
 // A line of JSON, and then the stalls as they lie in memory, since JSON would take five times as

@@ -133,6 +133,23 @@ Plane with_widened_as_estimates(Plane plane, const query::Block& block) {
   return plane;
 }
 
+// The stored one of total work follows the kinds that the regions had in its block.
+codec::Overview overview_of(const query::Trace& trace, const query::BlockReader& reader,
+                            size_t block, Series series) {
+  if (series) return reader.overview(*series);
+  codec::Overview total = reader.total_work_overview();
+  if (!trace.has_outdated_totals(block)) return total;
+  std::ranges::fill(total.mean_ns, 0.0F);
+  total.error_ns = 0;
+  for (const size_t column : reader.block().columns) {
+    if (trace.regions()[column].kind != RegionKind::kWork) continue;
+    const codec::Overview own = reader.overview(column);
+    std::ranges::transform(total.mean_ns, own.mean_ns, total.mean_ns.begin(), std::plus{});
+    total.error_ns += own.error_ns;
+  }
+  return total;
+}
+
 // The stored means count an absent rank as zero.
 void leave_out_absent(const query::Presence& presence, const Listings& windows,
                       codec::Overview& overview) {
@@ -260,7 +277,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   sketch.totals =
       sum_totals(trace, figures, scope, sketch.finest(), {0, sketch.finest().all().size()});
   if (!query::lists_hold_every_rank(trace)) {
-    codec::Overview overview = series ? reader.overview(*series) : reader.total_work_overview();
+    codec::Overview overview = overview_of(trace, reader, block, series);
     leave_out_absent(trace.presence(), sketch.windows, overview);
     sketch.neighbours = std::move(overview.groups);
     sketch.means = RoughTimes(overview.mean_ns.begin(), overview.mean_ns.end());

@@ -111,3 +111,19 @@ def test_tails_and_the_note_of_a_hang_are_told(laggard, page, samples, ending):
         assert tails in page.open(viewer.url).text("#answer") and "500 ms in output" in tails
         assert note in page.text("#whereabouts") and "in halo" in note
     assert "last step" not in page.open(ending).text("#answer h2:last-of-type")
+
+
+def test_a_hang_after_the_last_step_has_one_length_and_no_quicker_rank(laggard, page, samples):
+    assert "In a hang" not in laggard("info", samples / "looped.lag").stdout
+    with serving(laggard, "view", samples / "looped.lag") as viewer:
+        assert "when last noted" not in page.open(viewer.url).text("#whereabouts")
+        assert "rank 1 did not come out of solve for 20.0 s" in page.text(".finding")
+        told = page.click(".finding").text("#profile")
+        assert "rank 1 died in solve, after 20.0 s there" in told and "against" not in told
+
+
+def test_the_card_on_rebalancing_gives_the_range_that_the_report_does(laggard, page, samples):
+    [report] = laggard.json("report", samples / "moving.lag")
+    least, most = (round(100 * report["remedies"][f"{end}_saved_ns"] / report["wall_ns"]) for end in ("least", "most"))
+    with serving(laggard, "view", samples / "moving.lag") as viewer:
+        assert most > least + 1 and f"probably save {least}–{most}%" in page.open(viewer.url).text(".rebalancing summary")

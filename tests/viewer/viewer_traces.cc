@@ -253,6 +253,29 @@ void write_hung(const std::filesystem::path& path) {
       .write(path);
 }
 
+// Rank 1, the quickest, loops after step 7. The hang is noted after 9 s, and ended after 20.
+void write_looped(const std::filesystem::path& path) {
+  constexpr int64_t kSecondNs = 1'000'000'000;
+  const auto tails = [](int64_t ns) -> std::vector<Tail> {
+    return {{"halo", true, 2 * ns, {{0, ns}, {2, ns}}}, {"solve", false, ns, {{1, ns}}}};
+  };
+  Grid grid(8, 2, {0, 3});
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    std::ranges::fill(grid.line(step, 0), kSecondNs);
+    grid.line(step, 0)[1] = grid.line(step, 1)[1] = kSecondNs / 2;
+  }
+  const Death death{{{0, 3}}, 28 * kSecondNs, 28 * kSecondNs};
+  constexpr auto kDead = Whereabouts::State::kDead;
+  query::TraceBuilder({.ranks = 3})
+      .depart({{{0, 3}}, 8, ProcessState::kDied},
+              {.deaths = {death}, .tails = tails(20 * kSecondNs)})
+      .note_hang(tails(9 * kSecondNs))
+      .add_steps({{"solve"}, {"halo", RegionKind::kWait}}, grid)
+      .end(format::End::INTERRUPTED, {{{{0, 1}, {2, 1}}, 2, kDead, "halo", true, 20'000, 20'000},
+                                      {{{1, 1}}, 1, kDead, "solve", false, 20'000, 20'000}})
+      .write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
@@ -264,6 +287,7 @@ void write_samples(const std::filesystem::path& folder) {
   write_rungs(folder / "rungs_of_few.lag", 8, false);
   write_ending(folder / "ending.lag");
   write_hung(folder / "hung.lag");
+  write_looped(folder / "looped.lag");
   write_stopped(folder / "stopped.lag");
   write_moving(folder / "moving.lag", false);
   write_moving(folder / "stalling.lag", true);

@@ -52,7 +52,7 @@ function findings(model, { findings, wall_ns }) {
       value: shareText({ ns: lost_ns, least_ns, most_ns }, wall_ns),
       below: withoutTitle(text, title),
       share: 0,
-      title: "Show its ranks, region and time. The figures are what fixing it would save",
+      title: "Show its ranks, region and time. The figures are what fixing it would probably save",
       chosen: index === model.view.finding,
       choose: () => showFinding(model, index),
     });
@@ -71,26 +71,32 @@ function rebalancing({ axis }, { remedies, wall_ns }) {
   const tick_ns = axis.tickAt(remedies.first_step + remedies.steps - 1);
   /** @param {number} steps */
   const every = (steps) => `every ${tick_ns ? duration(steps * tick_ns) : counted(steps, "step")}`;
+  const { weights_ns, weights_least_ns, weights_most_ns, least_saved_ns, most_saved_ns } = remedies;
   const ways = [
-    { name: "fixed weights", saved_ns: remedies.weights_ns, advised: false },
-    ...remedies.intervals.map(({ steps, saved_ns }) => ({
-      name: every(steps),
-      saved_ns,
-      advised: steps === remedies.interval_steps,
-    })),
+    {
+      name: "fixed weights",
+      saving: { ns: weights_ns, least_ns: weights_least_ns, most_ns: weights_most_ns },
+      advised: false,
+    },
+    ...remedies.intervals.map(({ steps, saved_ns: ns }) => {
+      const advised = steps === remedies.interval_steps;
+      // Only the advised interval is played in more than one way.
+      const [least_ns, most_ns] = advised ? [least_saved_ns, most_saved_ns] : [ns, ns];
+      return { name: every(steps), saving: { ns, least_ns, most_ns }, advised };
+    }),
   ];
-  const most_ns = Math.max(...ways.map(({ saved_ns }) => saved_ns));
-  const lines = ways.map(({ name, saved_ns, advised }) => {
-    const share = saved_ns < 0 ? "costs" : percent(saved_ns / wall_ns);
-    const line = row(element("span", "name", name), duration(Math.abs(saved_ns)), share);
-    line.style.setProperty("--share", String(Math.max(0, saved_ns / most_ns) || 0));
+  const most_ns = Math.max(...ways.map(({ saving }) => saving.ns));
+  const lines = ways.map(({ name, saving, advised }) => {
+    const share = saving.ns < 0 ? "costs" : shareText(saving, wall_ns);
+    const line = row(element("span", "name", name), `~${duration(Math.abs(saving.ns))}`, share);
+    line.style.setProperty("--share", String(Math.max(0, saving.ns / most_ns) || 0));
     line.classList.toggle("advised", advised);
     return line;
   });
   const advised = ways.find((way) => way.advised);
   const title = advised
-    ? `Rebalance ${advised.name} to save about ${percent(advised.saved_ns / wall_ns)}`
-    : "What rebalancing would save";
+    ? `Rebalancing ${advised.name} would probably save ${shareText(advised.saving, wall_ns)}`
+    : "What rebalancing would probably save";
   const card = document.createElement("details");
   card.append(element("summary", "", title), element("p", "", remedies.text), ...lines);
   card.ontoggle = () => (adviceOpen = card.open);

@@ -41,9 +41,11 @@
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
  * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
  * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
- *            lost_ns: number, least_ns: number, most_ns: number, path: Moment[]}} Finding
- * @typedef {Steps & {weights_ns: number, intervals: {steps: number, saved_ns: number}[],
- *            interval_steps: ?number, text: string}} Remedies
+ *            lost_ns: number, least_ns: number, most_ns: number, after_steps: boolean,
+ *            path: Moment[]}} Finding
+ * @typedef {Steps & {weights_ns: number, weights_least_ns: number, weights_most_ns: number,
+ *            intervals: {steps: number, saved_ns: number}[], interval_steps: ?number,
+ *            least_saved_ns: number, most_saved_ns: number, text: string}} Remedies
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
  *            remedies: ?Remedies, notes: string[]}} Report
  * @typedef {{name: string, kind: string, total_ns: number[], doubtful: boolean,

@@ -62,10 +62,25 @@ function stepDetails(model) {
   return value.state === "gap" ? gapDetails(value) : slowestList(model, value, query);
 }
 
+/** Whether the chosen finding is a hang that came after the last saved step. That step would show
+ * nothing of it, and the rank that hung may well have been the quickest there. @param {Model} model */
+const showsHangAfterSteps = ({ view, finding }) =>
+  view.rank === null && Boolean(finding?.after_steps);
+
+/** @param {Model} model */
+function hangList({ run }) {
+  return [
+    heading("In the hang", "in no chart"),
+    note("It came after the last saved step."),
+    ...run.whereabouts.map(({ text }) => element("p", "", text)),
+  ];
+}
+
 /** The selected processes' regions: the pictured one, then work and waits, each with those
  * furthest over their peers first.
  * @param {Model} model */
 function profileList(model) {
+  if (showsHangAfterSteps(model)) return hangList(model);
   const { value: profile, progress } = model.feeds.profile;
   if (progress !== null) return [note(`Summing: ${percent(progress)}`)];
   if (!profile && (model.view.rank !== null || model.finding)) return [note("Summing…")];
