@@ -146,6 +146,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [load-goes-on-elsewhere](load-goes-on-elsewhere.md): Writer and reader tell load from stalls by one test, and summed windows are judged as steps.
 - [more-work-or-slower](more-work-or-slower.md): How the counts are fitted, and when the hardware is blamed.
 - [quick-answers](quick-answers.md): What the report spends its time on, and the sides of a stall in wide windows.
+- [facts-in-readers](facts-in-readers.md): Tables, stalls, slowdowns and the viewer measure what they state, and say what they leave out.
 - [diff-by-total](diff-by-total.md): Runs are compared by their total time.
 - [viewer-pictures](viewer-pictures.md): Pictures of a trace that cannot be decoded in time.
 - [viewer-figures](viewer-figures.md): No figure outlives its view.

@@ -32,6 +32,8 @@ We had guessed that estimates made the extra stalls. Nearly all were the writer'
 
 The draft with one run listed sunrise in a last block of two steps, of which the writer had seen too little. So the test for load remains there, and it is not monotone.
 
+The worst stall [is now stored on every budget](facts-in-readers.md#the-worst-stall).
+
 ## `report`
 
 We read all 23 runs. In 18, every extra rank had a planted cause, which the report at full detail missed, or told as load that moves. Only in five were sound ranks named.

@@ -60,7 +60,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [step_that_ends_while_its_agent_stops_is_not_sealed](step_that_ends_while_its_agent_stops_is_not_sealed.md): A long step that ends while its agent stops is not sealed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
 - [suspended_ranks_of_mpich_lose_their_last_steps](suspended_ranks_of_mpich_lose_their_last_steps.md): A suspended job of MPICH loses its last second of steps.
 - [tracer_makes_a_removed_folder_again](tracer_makes_a_removed_folder_again.md): The tracer makes a folder again that the job has removed.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
@@ -833,6 +832,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_of_equal_timings_with_ends_in_a_window](diff_of_equal_timings_with_ends_in_a_window.md): `diff` of equal timings with ends in a window.
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
+- [diff_takes_12_percent_for_noise](diff_takes_12_percent_for_noise.md): `diff` took 12% for noise where long and short steps alternate.
 - [diff_takes_every_second_step_for_noise](diff_takes_every_second_step_for_noise.md): `diff` takes a change in every second step for noise, up to 18%.
 - [diff_takes_labels_of_time_for_summed_steps](diff_takes_labels_of_time_for_summed_steps.md): `diff` takes steps for summed ones if their labels rise 2% faster.
 - [diff_takes_summed_steps_for_slower_ones](diff_takes_summed_steps_for_slower_ones.md): `diff` calls the same program many times slower if one run summed its steps.
@@ -864,6 +864,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finished_ranks_blamed_after_their_end](finished_ranks_blamed_after_their_end.md): Finished ranks are blamed for another rank's later slowness.
 - [folded_regions_unmarked_in_answers](folded_regions_unmarked_in_answers.md): `report` and `diff` gave part of a folded region's time as all of it.
 - [free_running_slow_rank_unseen](free_running_slow_rank_unseen.md): A slow rank that ran on after the others had finished got "Load balance is 1.00".
+- [frequent_stalls_are_not_listed](frequent_stalls_are_not_listed.md): Stalls were not listed once most steps had one.
 - [gap_makes_at_least_false](gap_makes_at_least_false.md): A gap turned a typical stall into a false "at least".
 - [gpu_times_shrink_the_saving](gpu_times_shrink_the_saving.md): With a GPU's times added, a fix that saves a third of the run would save at most a fifth.
 - [group_denies_barrier](group_denies_barrier.md): `report --group` denied a barrier that all ranks meet in.
@@ -903,6 +904,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
 - [more_cells_called_slow_host](more_cells_called_slow_host.md): A host whose ranks have more cells is called a slow host.
+- [mostly_in_names_the_wrong_region](mostly_in_names_the_wrong_region.md): The slowest ranks were said to be ahead in the wrong region.
 - [neighbours_pass_the_root_back_and_forth](neighbours_pass_the_root_back_and_forth.md): Neighbours pass the root back and forth.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
@@ -914,6 +916,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [parallel_pack_called_taking_turns](parallel_pack_called_taking_turns.md): A routine that all ranks run at once is said to run one after another.
 - [peers_time_after_deaths_is_wrong](peers_time_after_deaths_is_wrong.md): A finding compared ranks with a dead one.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
+- [python_scripts_of_one_name_are_one_group](python_scripts_of_one_name_are_one_group.md): Two Python scripts of one name were one group.
 - [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
 - [rank_0s_output_is_blamed_on_its_hardware](rank_0s_output_is_blamed_on_its_hardware.md): With a count of cells, rank 0's output is told as slower cells and blamed on the hardware.
 - [rank_blocked_in_finalize_is_said_to_work](rank_blocked_in_finalize_is_said_to_work.md): A rank that was blocked in MPI_Finalize was said to work.
@@ -975,6 +978,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stop_hides_an_overloaded_rank](stop_hides_an_overloaded_rank.md): One stop hid another rank's overload.
 - [stop_hides_who_waits_for_whom](stop_hides_who_waits_for_whom.md): One stop kept the report from learning who waits for whom.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
+- [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counted as work in the headline.
 - [straggler_is_found_twice_beside_a_supposed_cost](straggler_is_found_twice_beside_a_supposed_cost.md): One straggler gets two findings where half of the hosts have a lower count.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
 - [suspended_job_blames_a_sound_rank](suspended_job_blames_a_sound_rank.md): A suspended job was told that one rank is overloaded.
@@ -1002,6 +1006,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.
 - [wide_window_counts_finished_ranks](wide_window_counts_finished_ranks.md): Ranks that finish inside a window without lists invent imbalance.
 - [words_that_did_not_fit](words_that_did_not_fit.md): Sentences and captions that did not fit their facts.
+- [worst_stall_is_lost_over_budget](worst_stall_is_lost_over_budget.md): Over budget, the worst stall was lost if it lasted.
 
 ## Readers: values in and out, Python and the viewer
 

@@ -8,6 +8,6 @@
 just before.
 
 **Fix.** Several groups that are known at the first finish stay, as they did, and are still copied. Only a run that
-had one group then is sorted again, which the ledger notes. There a later merge can still move a finished rank.
+had one group then is sorted again, which the ledger notes. Readers now choose the groups, and an earlier grouping that sorts the running ranks alike still holds, so a later merge moves no finished rank there either: `Groupings.AFinishedRankKeepsItsGroupThroughALaterMerge`.
 
 **Test.** `tests/bugs/finished_ranks/finished_rank_changes_group.py`, which fails without the fix.

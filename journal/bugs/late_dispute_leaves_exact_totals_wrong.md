@@ -6,6 +6,6 @@
 
 **Cause.** Each block stores total work by the kinds of its own time, and readers passed that on.
 
-**Fix.** Readers work such a block's totals out anew. The sums stay exact. The lists do so with up to ten ranks, and otherwise come from decoded values with their error. The viewer's coarsest pictures of those steps still come from the stored totals.
+**Fix.** Readers work such a block's totals out anew. The sums stay exact. The lists do so with up to ten ranks, and otherwise come from decoded values with their error. The viewer's coarsest pictures of those steps add up the work regions' own, and the report marks its table of processes as estimates.
 
 **Test.** `tests/bugs/viewer/late_dispute_leaves_exact_totals_wrong.py`, which fails without the fix. Its first form also passed a wrong rank that was not called exact; it now requires the right one, with 4 and 12 ranks.

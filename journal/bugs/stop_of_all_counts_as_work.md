@@ -6,6 +6,7 @@
 
 **Cause** Time is moved to `held` only as far as other ranks were spared.
 
-**Fix** It is open. The stopped time could be taken from the part that holds it, but the oracle requires the headline's work to be all the time in work regions, a stop included, and the manual calls that figure exact. So the fix needs a new rule in both.
+**Fix** A stopped rank's time in work regions, beyond the time for which it could run at all, moves from `work` to `held`. That holds for a stop of one rank too. The part's `most_ns` keeps the exact time in work regions.
+The job now has 58% of work and 17% `held`. The oracle takes the planted stop from the work in the same way.
 
-**Test** `tests/bugs/report/stop_of_all_counts_as_work.py`, which is expected to fail.
+**Test** `tests/bugs/report/stop_of_all_counts_as_work.py`.

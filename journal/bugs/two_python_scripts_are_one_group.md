@@ -6,6 +6,6 @@
 
 **Cause** Both run the same file, the interpreter.
 
-**Fix** For a program whose name begins with `python`, the digest is of the name of its script or module, without the folder. So `ocean/run.py` and `ice/run.py` are still one group.
+**Fix** For a program whose name begins with `python`, the digest is of the name of its script or module, without the folder. The script's first 4 kB [now count too](python_scripts_of_one_name_are_one_group.md), so `ocean/run.py` and `ice/run.py` are two groups unless they are copies.
 
 **Test** `tests/bugs/launch/two_python_scripts_are_one_group.py`.
