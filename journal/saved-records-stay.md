@@ -29,6 +29,8 @@ any moment. With the old rule the first loses a saved record. The second showed 
 - **A wrong guess.** The first version compared logs only with a peer that knew of the fork. The model found a peer that had the new
   record by copying, and no word yet.
 
+With two roots the false alarm has 21 million states, and passed once in 200 s. The suite runs it with one.
+
 **What is left.** The records of a returning disk are no decision of a quorum. If it comes back while a second store restarts, between the
 vote for the first new record and its commit, or reaches a store that was cut off all through the loss, two logs can still differ. That takes two
 lost disks and two further faults. The run is marked as perhaps lacking windows, and no log is deleted.

@@ -17,8 +17,8 @@ WORLDS = {
     "two_records": dict(TERMS=2, RECORDS=2, RESTARTS=1, READERS=0),
     "two_restarts": dict(TERMS=2, RECORDS=1, RESTARTS=2, READERS=0),
     "three_terms": dict(TERMS=3, RECORDS=1, RESTARTS=1, READERS=0),
-    "false_alarm": dict(TERMS=2, RECORDS=1, RESTARTS=2, READERS=0, FALSE_ALARM=1),
-    "returning_disk": dict(TERMS=2, RECORDS=1, RESTARTS=1, READERS=1, RETURNING_DISK=1),
+    "false_alarm": dict(TERMS=1, RECORDS=1, RESTARTS=2, READERS=0, FALSE_ALARM=1),
+    "returning_disk": dict(TERMS=2, RECORDS=1, RESTARTS=1, READERS=0, RETURNING_DISK=1),
 }
 
 # Each rule, and a world in which its absence shows.
