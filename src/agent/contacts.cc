@@ -57,8 +57,9 @@ void Contacts::look_for_plan(const Doubts& doubts, Streams& streams) {
   wire::Message message;
   wire::Hello& hello = *message.mutable_hello();
   if (doubts.about_clock) hello.set_sent_ns(now.count());
+  hello.set_holds_rings_back(doubts.holds_rings_back);
   // A leaf that fails with the block's rows in hand leaves no message unanswered.
-  bool lost = streams.empty() || doubts.about_clock ||
+  bool lost = streams.empty() || doubts.about_clock || doubts.holds_rings_back ||
               (doubts.unsaved_for >= kSavePatience && doubts.unsaved_for < kSuspicion);
   for (auto& [tile, stream] : streams) {
     const bool is_overdue = now - stream.waiting_since.value_or(now) >= kLeafPatience;

@@ -16,8 +16,9 @@ class Contacts {
   // Why the agent may need a new plan, besides its leaves' silence.
   struct Doubts {
     bool about_clock = false;
-    net::Time unsaved_for{};  // Since a leaf has had the next block's last row.
-    uint32_t ranks = 0;       // Of a ring that has no tile yet.
+    bool holds_rings_back = false;  // For that doubt.
+    net::Time unsaved_for{};        // Since a leaf has had the next block's last row.
+    uint32_t ranks = 0;             // Of a ring that has no tile yet.
   };
 
   Contacts(net::Io& io, const net::Cluster& cluster, Plan& plan);

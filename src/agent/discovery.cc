@@ -59,6 +59,7 @@ void Agent::adopt_rings() {
       newcomers_.push_back(std::move(source));
       continue;
     }
+    if (first.awaits_run_clock) ring->note_clock_error(fresh_clock_.error_ms(plan_));
     ring->follow(schedule_, clock_for_rings());
     const RingStatus status = ring->status();
     const bool starts_over = status.state == ProcessState::kRunning && !schedule_.by_clock() &&
@@ -68,7 +69,6 @@ void Agent::adopt_rings() {
                     status.rank, status.ranks, cluster_.run);
       continue;
     }
-    if (first.awaits_run_clock) fresh_clock_.state_error(plan_);
     // A ring keeps a calendar that is only a little ahead, and the other hosts catch up.
     hear_clock_of(status, /*if_ended=*/false, io_.now(), plan_.clock());
     if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());

@@ -19,6 +19,7 @@ std::optional<int64_t> finished_ns(const RingStatus& status) {
 void describe_life(const RingStatus& status, bool in_full, wire::Rows::Batch& batch) {
   batch.set_opened_unix_ns(status.opened_unix_ns);
   if ((in_full || status.ending) && status.opened_ns) batch.set_opened_ns(*status.opened_ns);
+  batch.set_clock_error_ms(status.clock_error_ms);
   batch.set_state(static_cast<wire::Rows::State>(status.state));
   if (status.ending) *batch.mutable_ending() = format::to_message(*status.ending);
 }

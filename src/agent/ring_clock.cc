@@ -19,16 +19,8 @@ bool RingClock::suits(const RingStatus& status, const RunClock& clock, net::Time
   return now - *doubted_at_ >= kClockPatience;
 }
 
-void RingClock::state_error(Plan& plan) const {
-  state_clock_error(plan.wire().clock_is_new() ? net::Time::max() : error(), plan);
-}
-
-void state_clock_error(net::Time error, Plan& plan) {
-  const auto ms = static_cast<uint32_t>(std::clamp<int64_t>(error / 1ms, 0, kUnknownClockError));
-  if (ms <= std::max(kUsualClockErrorMs, plan.wire().clock_error_ms())) return;
-  wire::Plan fact;
-  fact.set_clock_error_ms(ms);
-  plan.learn(fact);
+uint32_t RingClock::error_ms(const Plan& plan) const {
+  return plan.wire().clock_is_new() ? kUnknownClockError : static_cast<uint32_t>(error() / 1ms);
 }
 
 void hear_clock_of(const RingStatus& status, bool if_ended, net::Time now, RunClock& clock) {

@@ -15,8 +15,12 @@ class RingClock : public FreshClock {
  public:
   // Whether that ring may be told what the clock shows now.
   bool suits(const RingStatus& status, const RunClock& clock, net::Time now);
-  // Call it when a ring is first told.
-  void state_error(Plan& plan) const;
+  // Whether it has said no to some ring for that ring's calendar, and may still.
+  bool holds_rings_back(net::Time now) const {
+    return doubted_at_ && now - *doubted_at_ < kClockPatience;
+  }
+  // Of a reading that suits a ring.
+  uint32_t error_ms(const Plan& plan) const;
 
  private:
   std::optional<net::Time> doubted_at_;  // When it was first seen to lag a ring's calendar.
@@ -24,9 +28,6 @@ class RingClock : public FreshClock {
 
 // Whether a reading that is so far behind the ring's calendar may just have come late.
 bool may_be_stale(int64_t behind_ns, const RingStatus& status);
-
-// Has the trace say that hosts' readings may have been so far apart, if that is more than usual.
-void state_clock_error(net::Time error, Plan& plan);
 
 // If every role has restarted, only the rings still know the run's clock: to within a tick.
 void hear_clock_of(const RingStatus& status, bool if_ended, net::Time now, RunClock& clock);

@@ -181,6 +181,18 @@ net::Time Sealing::idle_until() const {
   return parcels_.empty() ? std::min(until, hang_up_at_) : until;
 }
 
+// A reading of unknown age places a ring better than a calendar that no delay could explain. Its
+// error is unknown, unless the calendar bears it out.
+void Sealing::place_by_any_reading(Ring& ring) const {
+  const RingStatus status = ring.status();
+  if (!may_yet_be_placed(status) || !plan_.clock().is_started(io_.now())) return;
+  const int64_t clock_ns = plan_.clock().ns_at(io_.now());
+  const int64_t behind_ns = kRunClockOriginNs + io_.calendar().count() - clock_ns;
+  if (may_be_stale(behind_ns, status)) return;
+  if (std::abs(behind_ns) > kTicksAgreeNs) ring.note_clock_error(kUnknownClockError);
+  ring.follow(plan_.schedule(), clock_ns);
+}
+
 // A segment has the ranks of one tile, so that only that tile's owner needs it.
 void Sealing::seal(std::span<Source* const> sources) {
   if (cluster_.run_identity.empty()) origin_.set_identity(plan_.wire().identity());
@@ -193,12 +205,7 @@ void Sealing::seal(std::span<Source* const> sources) {
         plan_.tiling().tile_of(rank) != plan_.tiling().tile_of(*ranks.begin());
     if (is_of_other_tile || sealer.piece_bytes() >= kUsualSegmentBytes)
       add_parcel(std::exchange(ranks, {}), sealer.seal());
-    // A reading of unknown age places a ring better than a calendar that no delay could explain.
-    if (const RingStatus status = source->ring->status();
-        !runs(source) && may_yet_be_placed(status) && plan_.clock().is_started(io_.now()) &&
-        !may_be_stale(kRunClockOriginNs + io_.calendar().count() - plan_.clock().ns_at(io_.now()),
-                      status))
-      source->ring->follow(plan_.schedule(), plan_.clock().ns_at(io_.now()));
+    if (!runs(source)) place_by_any_reading(*source->ring);
     sealer.add(*source->ring);
     ranks.insert(rank);
   }

@@ -65,6 +65,7 @@ class Sealing {
   };
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
+  void place_by_any_reading(Ring& ring) const;
   void seal(std::span<Source* const> sources);
   void seal_running(const std::vector<Source*>& sources, const Leaving& leaving);
   void audit(std::span<Source* const> sources, size_t first_parcel) const;

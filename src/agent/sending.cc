@@ -72,7 +72,6 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, clock_for_rings());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
-    if (status.clock_leaps_ns > 0) state_clock_error(net::Time(status.clock_leaps_ns), plan_);
     source.next_step = std::max(source.next_step, source.ring->released());
     const bool had_lost_time = source.watch.has_lost_time();
     source.watch.look(status, due && !stream.is_spare && source.watch.is_suspect(status), now);

@@ -5,6 +5,7 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/window_printer.h"
 #include "format/file.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -130,6 +131,12 @@ void add_progress(Status& status, const tree::wire::Status& root, const tree::Pl
     status.say("now", "{}", query::whereabouts_text(whereabouts, root.header().ranks()));
   status.say("steps", "{} recorded, {} saved or marked as gaps, {} waiting", recorded,
              root.settled_steps(), lag);
+  if (root.has_last_gap()) {
+    const query::Gap gap = query::read_gap(root.last_gap(), root.header().ranks());
+    const StepRange steps{root.last_gap().first_step(), root.last_gap().steps()};
+    status.json["last_gap_reason"] = gap.reason();
+    status.say("lost", "up to step {}, a {}", steps.end() - 1, gap_text(gap));
+  }
   status.say("rings", "the fullest is {:.0f}% full, of {} rows", 100 * fill, progress.ring_rows());
   if (!holding.empty()) {
     status.say("held up", "step {} waits for rank {}{}", progress.complete(),

@@ -77,6 +77,7 @@ class NamedRing final : public Ring {
     ring_->follow(schedule, run_clock_ns);
   }
 
+  void note_clock_error(uint32_t ms) override { ring_->note_clock_error(ms); }
   uint64_t released() override { return ring_->released(); }
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {

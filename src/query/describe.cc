@@ -247,7 +247,7 @@ std::string clocks_text(const Trace& trace) {
     return "some hosts never heard the run's clock, so their ticks may be out of step";
   if (!trace.has_clock() || trace.clock_error_ms() == 0) return "";
   if (trace.clock_error_ms() == kUnknownClockError)
-    return "the run's clock was started again, so its hosts' times may be out of step";
+    return "some hosts had no sure reading of the run's clock, so their times may be out of step";
   return fmt::format("times on different hosts, and the run's length, may be off by up to {}",
                      duration_text(trace.clock_error_ms() * 1e6));
 }

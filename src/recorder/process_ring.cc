@@ -93,7 +93,7 @@ class ProcessRing final : public Ring {
     if (has_clock()) status.pace = pace();
     status.own_sum_steps = ring_->own_sum_steps;
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
-    status.clock_leaps_ns = clock_leaps_ns_;
+    status.clock_error_ms = ring_->clock_error_ms;
     status.awaits_run_clock = has_clock() && !base_ns_;
     status.is_left_to_calendar = status.awaits_run_clock && ring_->base_checksum == kLeftToCalendar;
     if (status.awaits_run_clock && tick_ns_at(longest_level()) > 2 * kTicksAgreeNs)
@@ -119,13 +119,19 @@ class ProcessRing final : public Ring {
     }
     // The run's clock is the fastest of all hosts', so this one can only fall behind.
     const int64_t behind_ns = offset_ns - *base_ns_;
-    const int64_t leap_ns = behind_ns - std::max(drift_ns_, pieces_.start().drift_ns);
-    if (leap_ns > int64_t{kUsualClockErrorMs} * 1'000'000) clock_leaps_ns_ += leap_ns;
+    // Hosts that are told the clock after a leap put their past that much later than this one's.
+    const int64_t leap_ms = (behind_ns - std::max(drift_ns_, ring_->drift_ns.load())) / 1'000'000;
+    if (leap_ms > kUsualClockErrorMs)
+      note_clock_error(std::min<int64_t>(ring_->clock_error_ms + leap_ms, kUnknownClockError));
     drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
     keep_base(*base_ns_);
     keep(ring_->drift_ns, drift_ns_);
     keep(ring_->asked_level, schedule.by_clock() ? schedule.least_tick_level + 1 : 0);
     is_ours_ = true;
+  }
+
+  void note_clock_error(uint32_t ms) override {
+    if (ms > std::max(kUsualClockErrorMs, ring_->clock_error_ms.load())) ring_->clock_error_ms = ms;
   }
 
   uint64_t released() override { return released_; }
@@ -523,7 +529,6 @@ class ProcessRing final : public Ring {
   std::optional<int64_t> base_ns_;
   std::optional<int64_t> told_ahead_ns_;  // In its place without ticks, only to date the opening.
   int64_t drift_ns_ = 0;
-  int64_t clock_leaps_ns_ = 0;
   uint64_t released_ = 0;
   const uint64_t freed_steps_ = ring_->released;
   // Ticks after a gap pass over some time, which a new root wants until one of them is saved.

@@ -74,8 +74,8 @@ struct RingStatus {
   std::optional<int64_t> run_clock_ns{};
   // What it has taken that clock to show so far, if its ticks are too long to fit just any other.
   std::optional<int64_t> clock_by_calendar_ns{};
-  // That clock has since leapt by so much. So the ring's past may lie that far from other hosts'.
-  int64_t clock_leaps_ns = 0;
+  // Its times may lie so far from those of other hosts' rings. Zero if no further than usual.
+  uint32_t clock_error_ms = 0;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
   // It was sealed before that, so the readers of its segment place it. It must not be followed.
   bool is_left_to_calendar = false;
@@ -98,6 +98,8 @@ class Ring {
   // Cuts all that is not released by `schedule`, and notes what the run's clock shows now. Until it
   // is called, the steps are the program's own.
   virtual void follow(const Schedule& schedule, int64_t run_clock_ns) = 0;
+  // The reading that the first follow() was given may have been wrong by so much.
+  virtual void note_clock_error(uint32_t /*ms*/) {}
   // The first step that has not been released.
   virtual uint64_t released() = 0;
   // Appends the rows of steps from `first` up to `end` to `rows`, leaving out dropped ones.

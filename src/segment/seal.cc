@@ -128,6 +128,7 @@ void Sealer::add(Ring& ring) {
   process.set_capacity_rows(status.capacity_rows);
   process.set_patient(status.patient);
   process.set_open_for_ns(status.open_for_ns);
+  process.set_clock_error_ms(status.clock_error_ms);
   const Unsaved unsaved = ring.unsaved();
   *process.mutable_pace() = to_stored(status.pace, unsaved.base_ns.value_or(0));
   describe(unsaved, status.pace.windows != Windows::kSteps, process);

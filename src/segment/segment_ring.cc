@@ -47,6 +47,7 @@ RingStatus SegmentRing::status() {
   status.group = life.group();
   if (life.has_region()) status.open_region = static_cast<int32_t>(life.region());
   status.open_for_ns = process_.open_for_ns();
+  status.clock_error_ms = process_.clock_error_ms();
   if (has_clock()) status.pace = pace();
   if (process_.has_base_ns()) status.opened_ns = process_.opened_ns() + base_ns_;
   if (!life.has_end()) return status;

@@ -301,6 +301,7 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
     ranks_heard_ = hello.ranks();
     reply_to_root();
   }
+  holds_rings_back_ |= hello.holds_rings_back();
   wire::Message answer;
   if (hello.has_sent_ns() && fresh_clock_.is_fresh()) {
     answer.set_hello_sent_ns(hello.sent_ns());
@@ -381,6 +382,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_flush_through(flush_through_);
   reply.set_flush_asked_ns(flush_asked_ns_);
   reply.set_lacks_memory(std::exchange(lacks_memory_, false));
+  reply.set_holds_rings_back(std::exchange(holds_rings_back_, false));
   reply.set_needs_clock(wants_clock_ && !plan_.clock().is_started(io_.now()));
   reply.set_has_copies_under_way(has_copies_under_way_);
   reply.set_heard_running_ns(heard_running_ns_);
@@ -398,7 +400,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
     *reply.mutable_wanted_footing() = *wanted_footing_;
   const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
                         (stopping_ && plan_.wire().has_fallback()) || reply.has_wanted_footing() ||
-                        reply.needs_clock() || has_copies_under_way_ || reply.has_link_rate();
+                        reply.needs_clock() || has_copies_under_way_ || reply.has_link_rate() ||
+                        reply.holds_rings_back();
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 

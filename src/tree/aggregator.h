@@ -134,6 +134,7 @@ class Aggregator : public net::Node, private Outbox {
   bool lacks_memory_ = false;
   bool wants_clock_ = false;
   bool has_copies_under_way_ = false;
+  bool holds_rings_back_ = false;  // Some agent, since the last reply to the root.
   std::optional<format::Footing> wanted_footing_;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;

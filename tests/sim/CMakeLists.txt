@@ -44,15 +44,9 @@ add_test(NAME simulation.rough_no_deadline
 add_test(NAME simulation.rough_seed_562200353 COMMAND simulation --rough --seed 562200353)
 add_test(NAME simulation.segments_seed_57009034 COMMAND simulation --segments --seed 57009034)
 add_test(NAME simulation.segments_seed_71004351 COMMAND simulation --segments --seed 71004351)
+add_test(NAME simulation.segments_seed_55008187 COMMAND simulation --segments --seed 55008187)
+add_test(NAME simulation.rough_seed_562204149 COMMAND simulation --rough --seed 562204149)
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
-# Open bugs, in journal/bugs/fresh_seeds_that_fail.md. Each passes only while it fails in that way.
-function(open_seed seed failure)
-  add_test(NAME simulation.open_seed_${seed} COMMAND simulation --segments --seed ${seed})
-  set_tests_properties(simulation.open_seed_${seed} PROPERTIES PASS_REGULAR_EXPRESSION ${failure})
-endfunction()
-if(NOT LAGGARD_SANITIZE)
-  open_seed(55008187 "is saved as one of")
-endif()
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})

@@ -41,6 +41,7 @@ class Application::WatchedRing : public Ring {
     followed_at = std::min(followed_at, application_.world_.now());
     ring().follow(schedule, run_clock_ns);
   }
+  void note_clock_error(uint32_t ms) override { ring().note_clock_error(ms); }
   uint64_t released() override { return ring().released(); }
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {

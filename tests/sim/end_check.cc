@@ -67,8 +67,7 @@ void check_death(const Evidence& evidence, const Death& death, const Process& pr
   const std::string region = last_region_of(process);
   require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
           process.rank, region, death.region.value_or(""));
-  const Faults& faults = evidence.faults;
-  if (!evidence.has_true_times() || faults.moved_clocks || faults.reset_run_clock) return;
+  if (!evidence.has_true_times()) return;
   const Time at = process.clock.time_at(process.end_ns);
   // Rows that are handed in say only when they end, so such a run starts with its first step's end.
   const Time slack =

@@ -306,10 +306,6 @@ class TimedLifeCheck final : public LifeCheck {
   }
 
   void check_length() const {
-    const Scenario& scenario = evidence_.scenario;
-    // Only calendars tell steps that lie beside a finished rank's last from those of a late rank.
-    const bool may_overlap = !scenario.calendars_agree && scenario.has_phase(Phase::Gait::kUnequal);
-    if (may_overlap || evidence_.faults.reset_run_clock) return;
     const auto [began, ended] = life_of_run();
     const Time elapsed(trace_.elapsed_ns());
     Time longest_tail{};
@@ -317,8 +313,9 @@ class TimedLifeCheck final : public LifeCheck {
       longest_tail = std::max(longest_tail, Time(tail_of(process).ns));
     const bool is_whole = trace_.state() == "finished" && evidence_.has_true_times() &&
                           !trace_.windows().empty() && trace_.windows().back().saved();
-    require(elapsed <= ended - began + kTimesAgreeWithin &&
-                (!is_whole || elapsed + longest_tail >= ended - began - kTimesAgreeWithin),
+    const Time slack = kTimesAgreeWithin + trace_.clock_error_ms() * 1ms;
+    require(elapsed <= ended - began + slack &&
+                (!is_whole || elapsed + longest_tail >= ended - began - slack),
             "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);
   }
 

@@ -166,6 +166,8 @@ std::string names_text(const query::Trace& trace, std::span<const size_t> column
 
 std::vector<AccountPart> parts_of(const Report& report) {
   const Account& of = report.account;
+  const bool all_died =
+      std::ranges::count(report.trace.departures(), ProcessState::kEnded, &Departure::how) == 0;
   const bool doubtful = 2 * of.doubtful_ns >= kLargeLoss * report.series.wall_ns;
   const bool unlisted = 2 * of.unlisted_ns > of.communication_ns + of.turns_ns;
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
@@ -193,7 +195,8 @@ std::vector<AccountPart> parts_of(const Report& report) {
           {"held", "lost while a process could not run", of.held_ns, of.held_ns, of.held_ns, true},
           {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
-          {"dead", "lost with processes that died", of.dead_ns, of.dead_ns, of.dead_ns},
+          {"dead", all_died ? "lost with processes that died" : "idle after processes ended",
+           of.dead_ns, of.dead_ns, of.dead_ns},
           {"finished", "idle after finishing", of.finished_ns, decoded ? 0 : of.finished_ns,
            of.finished_ns, decoded}};
 }

@@ -238,11 +238,12 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   // said when the ring opened. Then it never changes, so every agent puts a piece in the same tick.
   std::atomic<int64_t> base_ns;
   std::atomic<uint32_t> base_checksum;
-  std::atomic<uint32_t> asked_level;  // One more than the least level, while the clock cuts.
-  std::atomic<int64_t> drift_ns;      // To be taken into the ring's clock with the next piece.
-  std::atomic<int64_t> alive_ns;      // When the process was last seen to run.
-  std::atomic<int64_t> dead_ns;       // When it was first known to have died, or zero.
-  std::atomic<uint32_t> forsaken;     // kFinished once no agent will free any more.
+  std::atomic<uint32_t> asked_level;     // One more than the least level, while the clock cuts.
+  std::atomic<int64_t> drift_ns;         // To be taken into the ring's clock with the next piece.
+  std::atomic<int64_t> alive_ns;         // When the process was last seen to run.
+  std::atomic<int64_t> dead_ns;          // When it was first known to have died, or zero.
+  std::atomic<uint32_t> forsaken;        // kFinished once no agent will free any more.
+  std::atomic<uint32_t> clock_error_ms;  // As in RingStatus.
 
   // For each level, the position after the last piece that was cut at it.
   alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];
@@ -252,6 +253,7 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   void note_status(bool has_failed) { status.store(has_failed ? kFailed : kExitedWell); }
 };
 static_assert(offsetof(RingHeader, released) == offsetof(RingHeader, steps) + 64);
+static_assert(sizeof(RingHeader) == 896, "earlier releases' recorders have this size");
 static_assert(std::atomic<uint64_t>::is_always_lock_free);
 
 // One region's or count's part of the open piece. A count has only `added_ns`, which is its number.

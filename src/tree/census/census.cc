@@ -155,6 +155,7 @@ class RowCount {
 void list_starts(const TileView& tile, wire::Census& census) {
   for (const HeardProcess& process : tile.processes) {
     if (process.opened_ns) add_start(census, *process.opened_ns);
+    census.set_clock_error_ms(std::max(census.clock_error_ms(), process.clock_error_ms));
     if (!process.opened_ns && process.recorded > tile.steps.first) census.set_some_lack_clock(true);
     if (process.opened_unix_ns != 0)
       add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
@@ -214,6 +215,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
       add_opening(joined, part.first_opened_ns(), part.last_opened_ns());
     joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
     if (part.has_first_start_ns()) add_start(joined, part.first_start_ns());
+    joined.set_clock_error_ms(std::max(joined.clock_error_ms(), part.clock_error_ms()));
     if (part.some_lack_clock()) joined.set_some_lack_clock(true);
     if (part.some_gone()) joined.set_some_gone(true);
     if (part.has_origins()) format::join_origins(*joined.mutable_origins(), part.origins());

@@ -2,6 +2,7 @@
 // of another launch without having heard the right ones. Pure functions.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "tree/wire/tree.pb.h"
@@ -20,5 +21,10 @@ int64_t first_opened_ns(const wire::Census& census, const format::Ledger& ledger
 // On the run's clock. The rank that began first may have gone, and a new leaf has never heard it.
 // That clock may have been reset since, or a calendar set, so both must say that it was earlier.
 int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger);
+
+// The largest that this record or an earlier one has heard of.
+inline uint32_t clock_error_ms(const wire::Census& census, const format::Ledger& ledger) {
+  return std::max(census.clock_error_ms(), ledger.clock_error_ms());
+}
 
 }  // namespace laggard::tree

@@ -37,6 +37,7 @@ struct HeardProcess {
   std::shared_ptr<const std::string> host;  // Null until its agent has been heard.
   int64_t opened_unix_ns = 0;               // Its incarnation. Zero if its ring cannot be read.
   std::optional<int64_t> opened_ns;         // On the run's clock.
+  uint32_t clock_error_ms = 0;              // As in recorder/ring.h.
   Lack unreadable = Lack::kNone;
 
   // How it has ended, by its agent's word or else by the roll's.

@@ -131,6 +131,7 @@ void TileRanks::hear_copy(const wire::Rows& rows, const wire::Rows::Batch& batch
 
 void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const {
   if (batch.has_opened_ns()) process.opened_ns = batch.opened_ns();
+  process.clock_error_ms = std::max(process.clock_error_ms, batch.clock_error_ms());
   if (batch.state() == wire::Rows::RUNNING) {
     if (process.state == wire::Rows::RUNNING)
       process.recorded = std::clamp(batch.recorded(), process.recorded, kNever - 1);

@@ -71,7 +71,7 @@ struct Age {
 };
 
 // It is no less than any rank's. The run's clock makes up for one that began late. Calendars are
-// many clocks, and count only where they lie within that one's error, or some rank lacks it.
+// many clocks, and count only where they agree with that one, or some rank lacks it.
 Age age_at(const wire::Census& census, const wire::Census::Step& step,
            const format::Ledger& ledger) {
   const int64_t own_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
@@ -79,13 +79,17 @@ Age age_at(const wire::Census& census, const wire::Census::Step& step,
   if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns())
     return {own_ns, by_calendars_ns};
   const int64_t by_clock_ns = std::min(step.end_ns() - start_of_run(census, ledger), kLongestNs);
-  const int64_t error_ns =
-      std::max(ledger.clock_error_ms(), kUsualClockErrorMs) * int64_t{1'000'000};
-  if (census.some_lack_clock() || std::abs(by_calendars_ns - by_clock_ns) <= error_ns) {
+  constexpr int64_t kMsNs = 1'000'000;
+  if (census.some_lack_clock() ||
+      std::abs(by_calendars_ns - by_clock_ns) <= kUsualClockErrorMs * kMsNs) {
     return {std::max(own_ns, std::min(by_clock_ns - kClocksAgree.count(), by_calendars_ns)),
             by_calendars_ns};
   }
-  return {std::max(own_ns, by_clock_ns - error_ns), std::max(own_ns, by_clock_ns + error_ns)};
+  const int64_t error_ns = std::max(ledger.clock_error_ms(), kUsualClockErrorMs) * kMsNs;
+  const int64_t most_ns = by_calendars_ns < by_clock_ns - error_ns
+                              ? by_clock_ns + error_ns
+                              : std::min(by_calendars_ns, by_clock_ns + error_ns);
+  return {std::max(own_ns, by_clock_ns - error_ns), std::max(own_ns, most_ns)};
 }
 
 }  // namespace
@@ -172,6 +176,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
 // that none measured. The calendar only dates the run's start.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
                                          format::Ledger& ledger) {
+  ledger.set_clock_error_ms(clock_error_ms(census, ledger));
   std::vector<format::StepTime> times;
   const auto tick_ns = static_cast<int64_t>(block.tick_us()) * 1000;
   int64_t elapsed_ns = static_cast<int64_t>(ledger.elapsed_us()) * 1000;

@@ -186,7 +186,6 @@ void Root::on_tick() {
 }
 
 void Root::advance() {
-  ledger_.set_clock_error_ms(std::max(ledger_.clock_error_ms(), known_.wire().clock_error_ms()));
   clock_.set_resting(known_.awake_for(io_.now()) < kWaking);
   const bool just_settled = appending_ && !log_.appending();
   if (just_settled) {
@@ -616,6 +615,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   // Every agent that runs has had the time to say when its ranks began.
   if (reply.has_wanted_footing() && io_.now() - announced_at_ >= kWaking)
     propose_footing(footing_for(reply.wanted_footing()));
+  if (reply.holds_rings_back()) clock_.patience().excuse_until(io_.now());
   if (reply.ranks() != 0 || reply.needs_clock()) note_need_of_clock();
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   if (reply.has_copies_under_way()) clock_.note_copies_under_way(io_.now());

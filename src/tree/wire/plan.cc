@@ -30,7 +30,6 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const int64_t note_asked_ns = std::max(plan_.note_asked_ns(), other.note_asked_ns());
   const uint32_t clock_starter = std::max(plan_.clock_starter(), other.clock_starter());
   const bool clock_is_new = plan_.clock_is_new() || other.clock_is_new();
-  const uint32_t clock_error_ms = std::max(plan_.clock_error_ms(), other.clock_error_ms());
   const bool ended = plan_.ended() || other.ended();
   const bool keeps_rows = plan_.keeps_rows() || other.keeps_rows();
   const uint64_t keeps_until = std::max(plan_.keeps_rows_until(), other.keeps_rows_until());
@@ -58,7 +57,6 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_note_asked_ns(note_asked_ns);
   plan_.set_clock_starter(clock_starter);
   plan_.set_clock_is_new(clock_is_new);
-  plan_.set_clock_error_ms(clock_error_ms);
   plan_.set_ended(ended);
   plan_.set_keeps_rows(keeps_rows);
   plan_.set_keeps_rows_until(keeps_until);
