@@ -160,7 +160,7 @@ void Agent::look_for_plan() {
   if (!contacts_.may_ask()) return;
   contacts_.look_for_plan(
       {.about_clock = doubts_clock(),
-       .holds_rings_back = fresh_clock_.holds_rings_back(io_.now()) && !newcomers_.empty(),
+       .holds_rings_back = holds_rings_back(),
        .unsaved_for = io_.now() - block_sent_at_.value_or(io_.now()),
        .ranks = newcomers_.empty() ? 0 : newcomers_.front().ring->status().ranks},
       streams_);

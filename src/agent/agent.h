@@ -79,6 +79,7 @@ class Agent : public net::Node {
   void adopt_rings();
   bool is_starting() const;
   bool doubts_clock() const;
+  bool holds_rings_back() const;
 
   // In spare_streams.cc.
   bool has_other_hosts() const;

@@ -46,6 +46,15 @@ bool Agent::doubts_clock() const {
   return !fresh_clock_.is_fresh() && !newcomers_.empty() && plan_.clock().is_started(io_.now());
 }
 
+// It must end, so it counts only while aggregators answer: they soon start or confirm the clock.
+bool Agent::holds_rings_back() const {
+  return plan_.has_tree() && unanswered_for() < kSuspicion &&
+         std::ranges::any_of(newcomers_, [](const Source& source) {
+           const RingStatus status = source.ring->status();
+           return status.awaits_run_clock && !status.is_left_to_calendar;
+         });
+}
+
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   for (const Source& source : newcomers_)

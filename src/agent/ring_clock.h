@@ -15,10 +15,6 @@ class RingClock : public FreshClock {
  public:
   // Whether that ring may be told what the clock shows now.
   bool suits(const RingStatus& status, const RunClock& clock, net::Time now);
-  // Whether it has said no to some ring for that ring's calendar, and may still.
-  bool holds_rings_back(net::Time now) const {
-    return doubted_at_ && now - *doubted_at_ < kClockPatience;
-  }
   // Of a reading that suits a ring.
   uint32_t error_ms(const Plan& plan) const;
 
