@@ -116,6 +116,19 @@ def follows(read: Reading, count: str, cost: str) -> None:
     check_cost(read, cost, count, sound(read))
 
 
+@says(r"^The ([a-z_ ]+) explain {P} of it\.$")
+def explains_a_part(read: Reading, count: str, told: str) -> None:
+    """Of the slowest rank's lead in each step, that share goes with its further units."""
+    program, steps = read.program, read.steps()
+    assert isinstance(program, Counted)
+    units, line = program.counts[count][steps], read.line(read.finding["region"])[steps]
+    driven = [region for region in read.columns() if program.count_of.get(region) == count]
+    each = (1 - program.fixed) * program.even[steps][:, :, driven].sum(2).mean() / program.usual[count]
+    further = units[np.arange(len(line)), line.argmax(1)] - units.mean(1)
+    true = each * further.sum() / (line.max(1) - line.mean(1)).sum()
+    read.guess("share that a count explains", abs(number(told) - true) < 0.2, f"{true:.0%}")
+
+
 def check_nature(read: Reading) -> None:
     """Of one finding. Any may have none, but one that it has must be true."""
     read.sentence, ranks = read.finding["text"], read.finding["ranks"]

@@ -26,7 +26,8 @@ class Reading:
     def __init__(self, truth: Truth, marks: Marks) -> None:
         self.truth, self.marks, self.program = truth, marks, truth.program
         self.report = truth.report
-        self.page = " ".join(truth.text("report").split())
+        self.printed = truth.text("report", "--top", 10)
+        self.page = " ".join(self.printed.split())
         self.values = truth.values * truth.saved[:, None, None]
         self.work = self.values[:, :, self.program.work].sum(2)
         self.has_tail = any(of["kind"] == "standstill" for of in self.report["findings"])

@@ -6,6 +6,7 @@ import saving_claims  # noqa: F401  It adds its rules.
 from count_claims import check_nature, check_natures_of_causes, hardware_is_slow
 from fixes import Fixes
 from mishap_claims import check_mishap
+from printed_tables import check_printed_tables
 from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
 from table_claims import check_tables
@@ -379,6 +380,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     read = Reading(truth, marks)
     report = read.report
     check_tables(read)
+    check_printed_tables(read)
     check_mishap(read)
     check_natures_of_causes(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))

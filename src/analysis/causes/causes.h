@@ -111,9 +111,9 @@ bool has_a_counterpart(const Cause& cause, std::span<const Cause> all);
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);
 
-// Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
-// no more than those bear out. All must have been put back. The next three are its parts.
-void confirm(const Replay& replay, std::vector<Cause>& causes);
+// Leaves the causes that are worth pricing, with their ranks, their peers and the kinds that the
+// sample suggests. All must have been put back. The next three are its parts.
+void screen(const Replay& replay, std::vector<Cause>& causes);
 // Leaves a set the ranks with more than an even share of the extra work, since the others would get
 // more if it were dealt out. Fails if, in ticks, they are merely out of step.
 bool keep_heavy_ranks(const Replay& replay, Cause& cause);

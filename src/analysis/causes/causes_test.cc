@@ -409,6 +409,25 @@ TEST(Causes, ARunTooLargeToDecodeIsAnsweredFromASample) {
   EXPECT_NEAR(answer.saved_ms_a_step(1), 12, 1);
 }
 
+TEST(Causes, PausesOfDifferentRanksInDifferentLayersOfAStepAddUp) {
+  const auto model = [](double pause_ms) {
+    Program program(16, 300);
+    for (const uint32_t layer : indexes(12)) {
+      program
+          .add({"layers"},
+               [=](size_t step, uint32_t rank) {
+                 return 10 + (draw(step, 16 * layer + rank) < 0.008 ? pause_ms : 0);
+               })
+          .barrier();
+    }
+    return program;
+  };
+  const Answer answer(model(150).trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
+  const double true_ns = model(150).wall_ns() - model(0).wall_ns();
+  EXPECT_NEAR(answer.finding().lost_ns, true_ns, 0.05 * true_ns);
+}
+
 // Each rank's load is drawn anew every `period` steps, on top of a lasting one of up to
 // `lasting_ms`.
 query::Trace reshuffled(size_t period, uint32_t lasting_ms) {

@@ -4,6 +4,7 @@
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 #include "analysis/sample/workers.h"
 #include "query/parallel.h"
 
@@ -23,6 +24,8 @@ constexpr double kSmooth = 0.25;
 // second share left after as many steps as a stall may take.
 constexpr double kLingers = 0.3;
 constexpr double kQuick = 0.75;
+// Load that has no shape is no noise if it stands so many deviations over the other ranks.
+constexpr double kClearOfNoise = 8;
 // Enough to show where load goes, and few enough to read.
 constexpr size_t kPathMoments = 8;
 
@@ -175,6 +178,23 @@ bool travels(const Replay& replay, const Pictures& pictures) {
   return std::abs(whole) > kSteadyTravel && goes_on(0, half) && goes_on(half, half);
 }
 
+// Whether a few ranks stand far above the rest nearly all the time, and others take their place at
+// each regrid or again and again. Hosts that are slow in turn are causes of their own, and in ticks
+// any long stall looks so.
+bool hops(const Band& band, const Regrids& regrids, const Pictures& pictures, bool is_beyond_sets) {
+  const Replay& replay = band.replay;
+  const auto stands_clear = [&](const Picture& of) {
+    const std::vector<float> line = replay.read(of.plane, band.where, band.peers.few);
+    return of.lead_ns > kClearOfNoise * spread(line) &&
+           on_whole_hosts(replay.trace, of.heavy_ranks) != of.heavy_ranks;
+  };
+  const size_t places = std::min(band.planes().size(), kFewPlanes);
+  return band.where && !replay.series.in_ticks() && (regrids.column || is_beyond_sets) &&
+         pictures.size() > (regrids.column ? 0.5 : kNearlyAlways) * places &&
+         2 * filtered(pictures, stands_clear).size() > pictures.size() &&
+         habit_of(replay, band.peers, band.where).moves;
+}
+
 // By how much each column rises where the load does.
 std::vector<double> rises_of(const Band& band, const Pictures& pictures) {
   const std::vector<size_t> columns = band.replay.phases.pace_columns();
@@ -271,7 +291,8 @@ bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& 
         !left.empty() && (goes || is_smooth(left, distance_of_neighbours(left), kSmooth * 2 / 3));
     const bool is_left =
         search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures, distance));
-    if (!beats_sets && !is_left && !(is_plain && habit_of(replay, band.peers, band.where).moves))
+    if (!beats_sets && !is_left && !hops(band, regrids, pictures, !left.empty()) &&
+        !(is_plain && habit_of(replay, band.peers, band.where).moves))
       return false;
     // In ticks, one heavy rank puts the others out of step, and they then seem heavy in turn.
     if (replay.series.in_ticks() && replay.blurred_reach() == 0 && !goes &&

@@ -187,5 +187,36 @@ TEST(Fields, IdleThreadsAreALossEvenIfAllRanksHaveThem) {
   EXPECT_THAT(headline(answer.report), ::testing::Not(HasSubstr("good")));
 }
 
+TEST(Fields, ParticlesThatPileOntoOtherRanksAtEachRegridAreOneFinding) {
+  const auto piles = [](size_t step, uint32_t rank) {
+    return (rank * 29 + step / 40 * 53) % 256 < 4 ? 60 : 10;
+  };
+  const Answer answer(
+      Program(256, 240)
+          .add({"fields"}, all(50))
+          .add({"particles"}, piles)
+          .add({"regrid"}, [](size_t step, uint32_t) { return step % 40 == 0 ? 20 : 0; })
+          .barrier()
+          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kMovingLoad)) << answer.page();
+  EXPECT_THAT(answer.text(),
+              ::testing::HasSubstr("in particles moves from rank to rank when regrid runs"));
+  EXPECT_NEAR(answer.saved_ms_a_step(), 49, 3);
+  EXPECT_LT(answer.finding().saving().most_ns, 1.2 * answer.finding().saving().least_ns);
+}
+
+TEST(Fields, DaylightThatIsSpreadOverSeveralSmallRegionsIsNamed) {
+  Program program(128, 200);
+  for (const size_t region : indexes(40)) {
+    program.add({fmt::format("routine_{}", region)}, [region](size_t step, uint32_t rank) {
+      const double sun = std::cos(2 * std::numbers::pi * (rank % 16 / 16.0 - step / 96.0));
+      return region < 4 ? 2 + 4.8 * std::max(sun, 0.0) : 6;
+    });
+  }
+  const Answer answer(program.barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kMovingLoad)) << answer.page();
+  EXPECT_NEAR(answer.saved_ms_a_step(), 13, 2);
+}
+
 }  // namespace
 }  // namespace laggard::analysis

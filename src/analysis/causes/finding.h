@@ -148,7 +148,8 @@ struct Finding {
   // Of one group's finding, if another would then set the run's pace: what that group alone gains.
   std::optional<Saving> own_gain = {};
 
-  std::optional<Reason> reason = {};  // Empty unless the counts tell.
+  std::optional<Reason> reason = {};         // Empty unless the counts tell.
+  std::optional<CountedShare> counted = {};  // Empty if it has a reason.
 
   Saving saving() const { return {lost_ns, lost_ns - less_ns, lost_ns + more_ns}; }
   void set_saving(const Saving& saving) {
@@ -170,15 +171,21 @@ struct Finding {
     touched_steps += more.count;
   }
   bool names(uint32_t rank) const { return std::ranges::binary_search(ranks, rank); }
-  // The edge of a fixed load flickers, so a good part of the ranks must be others.
+  // The edge of a fixed load flickers, so a good part of the ranks must be others. And one stop
+  // elsewhere, as at a final output, does not make a load move that otherwise stays.
   bool path_moves() const {
-    return std::ranges::any_of(path, [&](const Claim& of) {
-      const auto stays = [&](uint32_t rank) {
-        return std::ranges::binary_search(path[0].ranks, rank);
+    const auto stays = [&](const Claim& home) {
+      const auto is_away = [&](const Claim& of) {
+        const auto is_home = [&](uint32_t rank) {
+          return std::ranges::binary_search(home.ranks, rank);
+        };
+        const size_t shared = std::ranges::count_if(of.ranks, is_home);
+        const size_t most = std::max(of.ranks.size(), home.ranks.size());
+        return shared == 0 || (3 * shared < 2 * most && shared + 1 < most);
       };
-      return 3 * static_cast<size_t>(std::ranges::count_if(of.ranks, stays)) <
-             2 * std::max(of.ranks.size(), path[0].ranks.size());
-    });
+      return 4 * static_cast<size_t>(std::ranges::count_if(path, is_away)) < path.size();
+    };
+    return !path.empty() && std::ranges::none_of(path, stays);
   }
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }

@@ -1,5 +1,5 @@
-// The searches only propose. This gate tests what a finding would say, before it is said, and a
-// claim that fails gives way to a plainer one or to silence.
+// Screens the candidates before they are priced, since each price depends on the others. It judges
+// only which of them are causes, and of what kind. What is said of them is tested by the last pass.
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
@@ -12,6 +12,8 @@ namespace {
 
 // The heavy ranks of a path lie at least this share over the mean. Noise that lingers gives less.
 constexpr double kLeastRise = 0.05;
+// In all work, which also has the regions that the load is not in, they lie less far over it.
+constexpr double kLeastRiseOfAll = 0.025;
 // Among a few ranks noise has a shape by chance, so there they lie further over it.
 constexpr double kLeastRiseOfFew = 0.15;
 
@@ -158,6 +160,9 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
   // Ticks may have been averaged more widely than a stop says.
   const Sample& values = replay.series.in_ticks() ? replay.seen() : replay.sample;
+  const double least_rise = peers.ranks.size() <= kFewestPlanes ? kLeastRiseOfFew
+                            : finding.column                    ? kLeastRise
+                                                                : kLeastRiseOfAll;
   const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
     const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
     std::vector<float> all = values.totals(plane, columns, peers.ranks);
@@ -170,11 +175,9 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     const double exact_ns =
         replay.is_summed() ? replay.load(plane, finding.column).max_ns - stop.peers_ns : 0;
     return stop.excess_ns() <=
-           std::max({kNearlyAlways * most_ns,
-                     (all.size() > kFewestPlanes ? kLeastRise : kLeastRiseOfFew) * stop.peers_ns,
-                     kBorneOut * exact_ns, double{largest(mapped(columns, [&](size_t of) {
-                       return values.error_ns(plane, of);
-                     }))}});
+           std::max({kNearlyAlways * most_ns, least_rise * stop.peers_ns, kBorneOut * exact_ns,
+                     double{largest(
+                         mapped(columns, [&](size_t of) { return values.error_ns(plane, of); }))}});
   });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
   const auto is_faint = [](const Claim& of) {
@@ -183,7 +186,7 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
 }
 
-void confirm(const Replay& replay, std::vector<Cause>& causes) {
+void screen(const Replay& replay, std::vector<Cause>& causes) {
   std::erase_if(causes, [&](Cause& of) {
     return of.kind() == Kind::kOverloaded && !keep_heavy_ranks(replay, of);
   });

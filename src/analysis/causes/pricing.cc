@@ -238,15 +238,21 @@ bool may_be_anothers(const Replay& replay, const Finding& finding) {
 
 // A cause with no sure saving may have a part of what the others are not sure to save: the waiting
 // is known, but not whose it is. So may any cause in ticks, which do not show that.
-void share_doubt(const Replay& replay, std::span<Price> prices) {
+void share_doubt(const Replay& replay, std::span<const Cause> causes, std::span<Price> prices) {
   const auto unsure_ns = [](const Price& of) { return of.in_turn.ns - of.in_turn.least_ns; };
   const double all_ns = sum_of(prices, unsure_ns);
-  for (Price& price : prices.first(prices.size() - 1)) {
+  for (const size_t i : indexes(causes.size())) {
+    Price& price = prices[i];
     if (price.in_turn.least_ns >= kLeastFoot * price.in_turn.most_ns && !replay.series.in_ticks())
       continue;
     const double more_ns = (all_ns - unsure_ns(price)) / 2;
+    // Where steps show it, a set can have cost no more than its slowest rank's whole excess.
+    const bool is_measured = causes[i].finding.claim && !causes[i].finding.ranks.empty() &&
+                             !replay.series.in_ticks() && !replay.is_summed();
+    const double top_ns =
+        is_measured ? std::ranges::max(causes[i].by_rank(replay.sample.ranks())) : INFINITY;
     for (Saving* of : {&price.in_turn, &price.dealt_out})
-      of->most_ns = std::max(of->most_ns, of->ns + more_ns);
+      of->most_ns = std::max(of->most_ns, std::min(of->ns + more_ns, top_ns));
   }
 }
 
@@ -313,7 +319,7 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
       prices[i].in_turn.least_ns = 0;
     if (has_a_counterpart(causes[i], causes)) prices[i].dealt_out.least_ns = 0;
   }
-  share_doubt(all, prices);
+  share_doubt(all, causes, prices);
 
   for (size_t i = 0; Cause & cause : causes) {
     Finding& finding = cause.finding;

@@ -13,8 +13,9 @@ namespace {
 
 // The imbalance grows between regrids if it is correlated so much with the time since the last.
 constexpr double kGrows = 0.5;
-// A regrid brings this many times the usual number of new ranks into the ten slowest.
+// A regrid changes this many times the usual share of the leading ranks, and the second share more.
 constexpr double kNewcomers = 1.5;
+constexpr double kLeastNewcomers = 0.1;
 
 // Ticks lengthen as a run goes on, which must not pass for growth. Each counts as a usual one.
 std::vector<double> imbalances_ns(const Series& series) {
@@ -36,6 +37,21 @@ std::vector<uint32_t> find_falls(const Series& series) {
       falls.push_back(i);
   }
   return falls;
+}
+
+// The share of the later moment's lead that has gone to ranks which were not among the earlier
+// one's slowest. A few heavy ranks decide it, however the rest of the ten change with the noise.
+double change_of_leaders(const Moment& earlier, const Moment& later) {
+  const auto leaders = [](const Moment& of) {
+    return filtered(of.slowest(), [&](const RankValue& entry) {
+      return 2 * (entry.ns - of.work.mean_ns) >= of.work.imbalance_ns();
+    });
+  };
+  const std::vector<RankValue> now = leaders(later);
+  const auto is_new = [before = leaders(earlier)](const RankValue& entry) {
+    return std::ranges::count(before, entry.rank, &RankValue::rank) == 0;
+  };
+  return std::ranges::count_if(now, is_new) / std::max<double>(now.size(), 1);
 }
 
 // The last of each stretch of moments in which a region runs, if it mostly does not.
@@ -175,8 +191,8 @@ Regrids find_regrids(const query::Trace& trace, const Series& series) {
   // New load shows in the regrid's own step or in the next, so each change spans two.
   std::vector<double> changes(moments.size());
   for (size_t i = 1; i + 1 < moments.size(); ++i)
-    changes[i] = newcomers(moments[i - 1], moments[i + 1]);
-  double most = kNewcomers * median(changes) + 1;
+    changes[i] = change_of_leaders(moments[i - 1], moments[i + 1]);
+  double most = kNewcomers * median(changes) + kLeastNewcomers;
   Regrids best;
   for (Regrids& regrids : candidates) {
     regrids.period = period_of(trace, series, regrids.moments);

@@ -110,7 +110,7 @@ Selection select_causes(Replay& replay) {
   admit_all(find_remainder(replay, causes));
   for (const Cause& cause : causes) replay.put_back(cause);
   join_lags_of_every_step(replay, causes);
-  confirm(replay, causes);
+  screen(replay, causes);
   return selection;
 }
 

@@ -257,6 +257,31 @@ void sort_by_plane(Stalls& stalls) {
                     [](const Stall& of) { return std::tuple(of.plane, of.rank, of.column); });
 }
 
+// Ranks may meet many times in a step, as they do in each layer of a model. The stalls of different
+// ranks then add up, though the step's sums show only the longest. The waiting shows whether they
+// do.
+void add_stalls_in_turn(const Replay& replay, Cause& cause) {
+  if (replay.series.in_ticks() || replay.is_summed()) return;
+  std::vector<std::map<uint32_t, double>> by_rank(replay.planes());
+  for (const Removal& removal : cause.removals) {
+    for (size_t i = 0; i < removal.ranks.size(); ++i)
+      by_rank[removal.planes[0]][removal.ranks[i]] += removal.ns[i];
+  }
+  const std::vector<double> beside_longest_ns = mapped(by_rank, [](const auto& stalls) {
+    const auto ns = mapped(stalls, [](const auto& of) { return of.second; });
+    return ns.empty() ? 0 : sum(ns) - std::ranges::max(ns);
+  });
+  const std::vector<double> unpaced_ns =
+      replay.by_plane([&](size_t of) { return replay.unpaced_ns(of); });
+  if (correlation(beside_longest_ns, unpaced_ns) < kNearlyAlways) return;
+  const double usual_ns = std::max(quantile(unpaced_ns, kRestQuantile), 0.0);
+  for (const uint32_t plane : replay.all_planes()) {
+    const double ns = std::clamp(unpaced_ns[plane] - usual_ns, 0.0, beside_longest_ns[plane]);
+    cause.unpaced_ns[plane] = ns;
+    cause.finding.lost_ns += replay.weights()[plane] * ns;
+  }
+}
+
 // The stalls are by plane and rank.
 std::optional<Cause> cause_of(const Replay& replay, const Peers& peers, const Stalls& all) {
   Cause cause = {.finding = {.kind = Kind::kStalls}, .peers = &peers};
@@ -297,6 +322,7 @@ std::optional<Cause> cause_of(const Replay& replay, const Peers& peers, const St
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
   finding.excess_ns = usual.ns;
   finding.ranks = usual_ranks(replay, cause);
+  add_stalls_in_turn(replay, cause);
   // Any ranks seem to keep a rhythm if all stalls are in a few steps at such distances, or if ticks
   // show one rank's delay as it passes from each to the next.
   if (finding.ranks.empty() && when.period == 0 &&
@@ -406,7 +432,7 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
         if (of.kind() == Kind::kUnevenBatches)
           std::erase(stalls.finding.other_columns, of.finding.column);
       }
-      replay.take_again(stalls);
+      replay.take(stalls);
       causes.push_back(std::move(stalls));
     }
   }

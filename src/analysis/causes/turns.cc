@@ -97,6 +97,15 @@ std::vector<float> parts_in(const Replay& replay, size_t column, std::span<const
   return 2 * std::ranges::min(waits) > sum(own) - largest(own) ? own : std::vector<float>();
 }
 
+// Among many regions of about one size, some fit any transfer by chance.
+bool has_lookalikes(const Series& series, std::span<const size_t> columns, size_t column) {
+  const auto is_alike = [&, own_ns = series.regions[column].mean_ns](size_t of) {
+    const auto [less_ns, more_ns] = std::minmax(own_ns, series.regions[of].mean_ns);
+    return less_ns > kNearlyAlways * more_ns;
+  };
+  return filtered(columns, is_alike).size() > kMostCauses;
+}
+
 }  // namespace
 
 // The time that such a region fills is that of all ranks there, added up. Any other amount may be
@@ -124,7 +133,8 @@ Causes find_turns(const Replay& replay) {
         misfit_ns > kLargeLoss * (all_ns - own_ns))
       continue;
     const bool queues = shows_a_queue(replay, column);
-    if (!queues && 4 * planes.size() > 3 * replay.planes() && !is_waited_for(replay, column))
+    if (!queues && 4 * planes.size() > 3 * replay.planes() &&
+        (has_lookalikes(series, columns, column) || !is_waited_for(replay, column)))
       continue;
     const std::vector<float> parts = parts_in(replay, column, planes);
     if (sum(parts) == 0) continue;

@@ -10,6 +10,12 @@ namespace laggard::analysis {
 // Units that can be off by more than this share give no cost, and no range worth telling.
 inline constexpr double kMostErrorOfUnits = 0.12;
 
+// Of load that a count explains only in part.
+struct CountedShare {
+  size_t count = 0;
+  double share = 0;
+};
+
 struct Reason {
   bool is_slower = false;            // For each unit. Otherwise its ranks have more work.
   std::optional<size_t> count = {};  // Empty if several would fit. The figures are then zero.

@@ -53,6 +53,10 @@ std::string_view title_of(const Reason& reason) {
 }
 
 std::string reason_sentence(const query::Trace& trace, const Finding& finding) {
+  if (finding.counted && !finding.reason)
+    return fmt::format(" The {} probably explain {:.0f}% of it.",
+                       printable(trace.counts()[finding.counted->count]),
+                       100 * finding.counted->share);
   if (finding.is_uncounted) return " The counts do not explain it.";
   const Reason reason = finding.reason.value_or(Reason{});
   if (!reason.count) return "";

@@ -38,7 +38,8 @@ class Judge {
   void explain_findings() {
     for (Finding& finding : findings_) {
       if (!finding.reason) finding.reason = reason_of(finding);
-      finding.is_uncounted |= is_uncounted(finding);
+      if (!finding.counted) finding.counted = counted_share(finding);
+      finding.is_uncounted = !finding.counted && (finding.is_uncounted || is_uncounted(finding));
       if (finding.kind == Kind::kSlowHost && finding.reason && !finding.reason->is_slower)
         finding.kind = Kind::kOverloaded;
     }
@@ -443,6 +444,18 @@ class Judge {
   }
 
   // Time that falls on no fixed ranks is more work if the counts explain it.
+  // Empty unless a count explains a good part of a load that has no reason.
+  std::optional<CountedShare> counted_share(const Finding& finding) const {
+    const std::vector<size_t> planes = planes_of(finding);
+    if (finding.reason || !is_of_load(finding) || !finding.ranks.empty() || planes.empty())
+      return std::nullopt;
+    const Lead lead = lead_of_load(finding, planes);
+    const auto most = std::ranges::max_element(lead.parts_ns);
+    if (*most <= kYardstickQuantile * lead.ns) return std::nullopt;
+    return CountedShare{static_cast<size_t>(most - lead.parts_ns.begin()),
+                        std::min(*most / lead.ns, 1.0)};
+  }
+
   std::optional<Reason> reason_of_lead(const Lead& lead, const Finding& finding) const {
     if (sum(lead.parts_ns) <= (1 - kLittle) * lead.ns) return std::nullopt;
     const size_t count = std::ranges::max_element(lead.parts_ns) - lead.parts_ns.begin();

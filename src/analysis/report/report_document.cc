@@ -133,7 +133,8 @@ Section regions(const Report& report, size_t rows) {
     const Load& load = report.loads[column];
     const bool in_part = report.trace.may_have_folded(column, report.series.steps);
     section.table.rows.push_back(
-        {place_of(report.trace, column, load.imbalance_ns()) + (in_part ? " (in part)" : ""),
+        {place_of(report.trace, column, load.imbalance_ns()) + (in_part ? " (in part)" : "") +
+             (report.working_shares[column] < 1 ? " (estimated)" : ""),
          duration_text(load.imbalance_ns()), fmt::format("{:.2f}", load.balance()),
          percent_text(load.over_mean()), duration_text(load.mean_ns / report.series.saved_steps)});
   }

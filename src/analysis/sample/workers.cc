@@ -18,6 +18,7 @@ class Shares {
  public:
   Shares(const Series& series, const Sample& sample, std::span<const uint32_t> ranks,
          size_t column) {
+    const size_t unlisted = ranks.size() - std::min<size_t>(ranks.size(), kSlowest);
     for (const size_t plane : indexes(sample.planes())) {
       const Moment& moment = series.moments[sample.moment_of(plane)];
       const double all_ns = series.load_of(sample.moment_of(plane), column).mean_ns *
@@ -25,6 +26,8 @@ class Shares {
       const double own_ns = sum(sample.totals(plane, {&column, 1}, ranks));
       first_steps_.push_back(plane == 0 ? 0 : moment.steps.first);
       all_ns_.push_back(all_ns_.back() + sample.weight(plane) * all_ns);
+      slack_ns_.push_back(slack_ns_.back() +
+                          sample.weight(plane) * unlisted * sample.error_ns(plane, column) / 2);
       own_ns_.push_back(own_ns_.back() + sample.weight(plane) * own_ns);
     }
   }
@@ -32,7 +35,9 @@ class Shares {
   double of(size_t first, size_t end) const {
     const double own_ns = own_ns_[end] - own_ns_[first];
     const double all_ns = all_ns_[end] - all_ns_[first];
-    return own_ns < (1 - kLeastShareOfRegion) * all_ns ? own_ns / all_ns : 1;
+    const double doubt_ns =
+        std::max(kLeastShareOfRegion * all_ns, slack_ns_[end] - slack_ns_[first]);
+    return own_ns < all_ns - doubt_ns ? own_ns / all_ns : 1;
   }
 
   // Splits those planes where one share for them all errs most, if the two sides differ.
@@ -53,6 +58,8 @@ class Shares {
   std::vector<uint64_t> first_steps_;
   std::vector<double> own_ns_ = {0};
   std::vector<double> all_ns_ = {0};
+  std::vector<double> slack_ns_ = {
+      0};  // What decoding may well have taken from those ranks themselves.
 };
 
 }  // namespace

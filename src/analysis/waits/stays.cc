@@ -84,6 +84,20 @@ Unexplained unexplained_by(const Replay& replay, const Sample& values, const Wai
   return all;
 }
 
+// A slow transfer stays with its ranks. Stays that are on other ranks in nearly every span are
+// waiting for a load that moves, by partners that the model lacks.
+bool wander(const std::vector<Line>& spans) {
+  const auto has_stays = [](const Line& of) {
+    return std::ranges::count(of, 0.0F) < std::ssize(of);
+  };
+  const auto count = static_cast<size_t>(std::ranges::count_if(spans, has_stays));
+  return 2 * count >= kSpans && std::ranges::none_of(indexes(spans[0].size()), [&](size_t rank) {
+           return 2 * filtered(indexes(spans.size()), [&](size_t i) { return spans[i][rank] != 0; })
+                          .size() >
+                  count;
+         });
+}
+
 // `choose` turns a line of unexplained waiting into stays. Returns whether there were any.
 bool add_stays(const Replay& replay, const Sample& values, WaitModel& model,
                const std::function<void(const Meeting&, size_t span, Line&)>& choose) {
@@ -92,7 +106,7 @@ bool add_stays(const Replay& replay, const Sample& values, WaitModel& model,
     Meeting& meeting = model.meetings[place++];
     for (const size_t span : indexes(spans.size())) choose(meeting, span, spans[span]);
     const Line more = flattened(spans);
-    if (std::ranges::count(more, 0.0F) == std::ssize(more)) continue;
+    if (std::ranges::count(more, 0.0F) == std::ssize(more) || wander(spans)) continue;
     add_to(meeting.stays_ns, more);
     any = true;
   }
