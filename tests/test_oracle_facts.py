@@ -22,6 +22,9 @@ ONCE_FALSE = {
     "the length of a large run without a clock": 680000632,
     "a longest rank that decoding lengthens": 680000100,
     "a change before a hang": 7680000022,
+    "a region of one group, whose values decoding lowers": 680000025,
+    "a period of stalls in several regions": 7690000020,
+    "a part that some ranks begin early": 781000698,
 }
 
 

@@ -126,7 +126,8 @@ class Reading:
 
     def excess(self) -> Array:
         """Of the finding's ranks over the others, in each step of the run."""
-        line = self.line(self.finding["region"])
+        # A slow group is compared in all its work. Its region is only where most of that lies.
+        line = self.line(None if self.finding["kind"] == "slow_group" else self.finding["region"])
         excess: Array = line[:, self.finding["ranks"]].mean(1) - line[:, self.others()].mean(1)
         return excess
 

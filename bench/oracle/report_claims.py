@@ -341,6 +341,7 @@ def measured_in(read: Reading, told: str) -> None:
 @says(r"^Each does so about every {L}")
 def stalls_recur(read: Reading, told: str) -> None:
     line = read.span() - np.median(read.span(), 1, keepdims=True)
+    line = line[:, np.isin(read.among(), read.finding["ranks"] or read.among())]
     hit = line - np.median(line, 0) > 0.3 * np.quantile(line.max(1), 0.99)
     gaps = np.concatenate([np.diff(np.flatnonzero(np.diff(own.astype(int)) > 0)) for own in hit.T])
     read.check("period of stalls", len(gaps) and (np.abs(gaps / read.steps_in(told) - 1) < 0.3).mean() > 0.5)

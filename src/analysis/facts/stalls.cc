@@ -14,34 +14,63 @@ constexpr double kLeastRise = 1.0 / 3;
 constexpr double kOffPeriod = 0.3;
 constexpr double kMostOnPeriod = 0.6;
 
+// Those between the starts of the stretches in which a series over the readings is high.
+std::vector<double> distances_of(const Run& run, std::span<const Reading> readings,
+                                 const std::function<bool(size_t)>& is_high) {
+  const auto starts = filtered(indexes(1, readings.size()),
+                               [&](size_t i) { return is_high(i) && !is_high(i - 1); });
+  const auto step_of = [&](size_t i) {
+    return run.series.moments[readings[starts[i]].place].steps.first;
+  };
+  return mapped(indexes(1, starts.size()),
+                [&](size_t i) { return 1.0 * step_of(i) - step_of(i - 1); });
+}
+
+bool are_mostly(std::span<const double> distances, double period) {
+  const auto keeps_to_it = [&](double of) { return std::abs(of / period - 1) < kOffPeriod; };
+  return filtered(distances, keeps_to_it).size() > kMostOnPeriod * distances.size();
+}
+
 // Whether most distances between the large rises of one rank are about the finding's period.
 bool recur_on_each_rank(const Run& run, const Evidence& evidence, double period) {
   const std::vector<double> tops_ns = mapped(evidence.details, &Detail::rise_ns);
   const double least_ns =
       kOffPeriod * std::midpoint<double>(quantile(tops_ns, 0.99), std::ranges::max(tops_ns));
-  const auto step_of = [&](size_t i) {
-    return run.series.moments[evidence.readings[i].place].steps.first;
-  };
   std::vector<double> distances;
   for (const size_t rank : indexes(evidence.details[0].some_rises_ns.size())) {
-    const auto is_high = [&](size_t i) {
-      return evidence.details[i].some_rises_ns[rank] > least_ns;
-    };
-    const auto starts = filtered(indexes(1, tops_ns.size()),
-                                 [&](size_t i) { return is_high(i) && !is_high(i - 1); });
-    for (const size_t i : indexes(1, starts.size()))
-      distances.push_back(step_of(starts[i]) - step_of(starts[i - 1]));
+    append(distances, distances_of(run, evidence.readings, [&](size_t i) {
+             return evidence.details[i].some_rises_ns[rank] > least_ns;
+           }));
   }
-  const auto keeps_to_it = [&](double of) { return std::abs(of / period - 1) < kOffPeriod; };
-  return filtered(distances, keeps_to_it).size() > kMostOnPeriod * distances.size();
+  return are_mostly(distances, period);
+}
+
+// The exact time of the slowest rank in the finding's own region.
+Readings longest_times(const Run& run, const Finding& finding, Readings readings) {
+  for (Reading& of : readings)
+    std::tie(of.ns, of.peers_ns) =
+        std::pair(run.series.load_of(of.place, finding.column).max_ns / of.steps, 0);
+  return readings;
 }
 
 }  // namespace
 
 bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Reading> readings) {
   if (finding.period == 0) return false;
-  // The search of all ticks has allowed for a period that is no whole number of them.
-  if (run.series.in_ticks() && run.was_searched_whole) return true;
+  // A period is seldom a whole number of ticks, so there each rise is held against the one before.
+  if (run.series.in_ticks() && run.was_searched_whole) {
+    const std::vector<double> excess_ns = mapped(readings, &Reading::excess_ns);
+    const double usual_ns = quantile(excess_ns, kRestQuantile);
+    const auto rises_ns =
+        mapped(excess_ns, [&](double ns) { return std::max(ns - usual_ns, 0.0); });
+    // A dip does not end a rise.
+    const auto is_high = [&, least_ns = typical(rises_ns) / 2,
+                          reach = finding.period / 4](size_t i) {
+      return std::ranges::any_of(indexes(i - std::min<size_t>(i, reach), i + 1),
+                                 [&](size_t of) { return rises_ns[of] > least_ns; });
+    };
+    return are_mostly(distances_of(run, readings, is_high), finding.period);
+  }
   std::map<uint64_t, Readings> beats;  // By period.
   std::vector<double> others_ns;
   for (const Reading& of : readings) {
@@ -94,7 +123,9 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
     finding.steady = is_steady(evidence.readings);
   }
   if (finding.shape == Shape::kPeriodic &&
-      !keeps_its_period(run, finding, finding.ranks.empty() ? rises : evidence.readings))
+      !keeps_its_period(
+          run, finding,
+          finding.ranks.empty() ? longest_times(run, finding, rises) : evidence.readings))
     std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   finding.beneath = finding.period != 0 && finding.shape != Shape::kPeriodic &&
                     !recur_on_each_rank(run, evidence, finding.period);

@@ -119,6 +119,22 @@ void add_running_on(Finding finding, Report& report) {
     merge_findings({&finding, 1}, report.findings);
 }
 
+// Ranks that run ahead begin a part early. It then holds more time than it took on the clock, and
+// the part before it seems to have that time in no region.
+void book_time_ahead(const Series& series, std::span<const Range<size_t>> parts, Account& account) {
+  for (const Range<size_t> part : parts) {
+    const auto own = std::span(series.moments).subspan(part.first, part.count);
+    const double wall_ns = sum_of(own, &Moment::wall_ns);
+    const double ns =
+        std::clamp(sum_of(own, &Moment::recorded_ns) - wall_ns, 0.0, account.untimed_ns);
+    const double work_ns = std::clamp(sum_of(own, &Moment::work).mean_ns - wall_ns, 0.0, ns);
+    account.untimed_ns -= ns;
+    account.work_ns += work_ns;
+    account.communication_ns += ns - work_ns;
+    account.doubtful_ns += ns - work_ns;
+  }
+}
+
 // No balancing saves the time after a death, so it is kept apart from that after finishing.
 void book_deaths(Report& report) {
   const Series& series = report.series;
@@ -175,6 +191,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
       found.account.finished_ns += (1 - share) * own.wall_ns;
       add_part(std::move(found), report);
     }
+    book_time_ahead(series, parts, report.account);
   }
   if (hang < series.moments.size())
     add_hang(
