@@ -42,6 +42,7 @@ wire::Rows name_ranks(TileRings rings, const tree::Plan& plan, int64_t now_ns) {
     tree::describe_life(status, /*in_full=*/true, batch);
     batch.set_recorded(status.steps);
     batch.set_dropped_until(status.dropped_until);
+    batch.set_freed_until(tree::freed_until(status, plan.schedule(), plan.released()));
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     batch.set_first_step(plan.released());
     tree::ProcessWatch().describe(status, plan.released(), /*leaf_is_current=*/false,

@@ -72,6 +72,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .most_whole = at_.most_whole,
                       .run_is_over = is_over,
                       .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
+                      .has_waited_out = overdue_end(now) > at_.settled || gives_up_last_rows(now),
                       .is_in_debt = at_.is_in_debt,
                       .is_hurrying = is_hurrying(),
                       .copies_may_go = copies_may_go(now),

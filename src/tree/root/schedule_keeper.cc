@@ -135,7 +135,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
                      has_steps ? std::optional(schedule_) : std::nullopt};
     return {fallback_->schedule};
   }
-  if (const std::optional<Schedule> offer = offered(at); offer && at.gives_up_on_rows) {
+  if (const std::optional<Schedule> offer = offered(at); offer && at.has_waited_out) {
     tried_offer_at_ = at.settled;
     rescue_ = Rescue{at.progress.offer().whole_end(), now + kSettling, schedule_};
     return {offer};

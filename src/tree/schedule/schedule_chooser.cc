@@ -143,6 +143,19 @@ Advice return_to_steps(const Schedule& schedule, const Situation& at) {
   return go_back_at({pace.most().steps(), pace.last_step_end_ns()}, schedule, at);
 }
 
+// A ring that was not heard when the ticks after a gap were chosen may have freed later time with
+// that gap. Then the gap lasts until that ring's time begins.
+std::optional<Schedule> after_freed_time(const Schedule& schedule, const Situation& at) {
+  const bool follows_gap_in_steps = schedule.first_step == at.settled &&
+                                    at.saved_through < at.settled && !at.saved_schedule.by_clock();
+  if (!follows_gap_in_steps || schedule.begin.ns == 0 || at.progress.freed_until() <= at.settled)
+    return std::nullopt;
+  Schedule later = schedule;
+  later.begin = schedule.mark_of(at.progress.freed_until());
+  later.first_end = schedule.mark_of(at.progress.freed_until() + 1);
+  return later;
+}
+
 // Ticks are as long as the longest that a recorder has cut since the settled ones, or the floor.
 // Leaves add their rows up to longer ones, so that waits for nobody. Shorter ones are cut anew.
 Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
@@ -150,6 +163,7 @@ Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
   const uint32_t least = least_level(schedule, at);
   const uint32_t level = std::max(pace.tick_level(), least);
   const bool all_heard = at.progress.silent() == 0;
+  if (const auto later = after_freed_time(schedule, at)) return {later};
   if (pace.tick_level() > schedule.tick_level ||
       (least > schedule.least_tick_level && (all_heard || !at.run_is_over)))
     return {ticks_from_here(schedule, at, std::max(level, schedule.tick_level))};

@@ -22,6 +22,7 @@ struct Situation {
   std::optional<uint32_t> budget_level{};  // The least that the budget allows, if that has changed.
   bool run_is_over = false;
   bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
+  bool has_waited_out = false;    // Next comes a gap, or the end without some ranks.
   bool is_in_debt = false;        // One more block now would pass the budget's pace.
   bool is_hurrying = false;
   bool copies_may_go = false;      // The aggregators may soon be gone.

@@ -35,6 +35,21 @@ class ScheduleChooserTest : public testing::Test {
   Situation at_{.progress = progress_, .settled = 60, .saved_through = 60, .ranks = 4};
 };
 
+TEST_F(ScheduleChooserTest, TicksAfterAGapBeginLaterIfARingHasFreedTheirTimeWithIt) {
+  at_.saved_through = 50;
+  pace_.set_too_fast(true);
+  const Schedule ticks = advise().change.value();
+  EXPECT_FALSE(advise(ticks).change);
+  progress_.set_freed_until(63);
+  const Schedule later = advise(ticks).change.value();
+  EXPECT_EQ(later.first_step, 60);
+  EXPECT_EQ(later.begin, ticks.mark_of(63));
+  EXPECT_EQ(later.first_end, ticks.mark_of(64));
+  // After a saved step, that is a sign that the stores have lost records.
+  at_.saved_through = 60;
+  EXPECT_FALSE(advise(ticks).change);
+}
+
 TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
   pace_.set_too_fast(true);
   pace_.set_released(0);
