@@ -60,6 +60,11 @@ Time Machine::sending_at(const net::Address& peer) {
   return sent != large_message_sent_at_.end() && now() - sent->second < 1ms ? now() : net::kAtOnce;
 }
 
+Time Machine::receiving_at(const net::Address& peer) {
+  const auto until = receives_until.find(peer);
+  return until != receives_until.end() && world_.now() < until->second ? now() : net::kAtOnce;
+}
+
 bool Machine::is_awake() const { return node_ && world_.now() >= paused_until_; }
 
 void Machine::hang_up(const net::Address& peer) { world_.hang_up(*this, peer); }
@@ -244,7 +249,9 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
   held += from.link_delay;
   if (from.link_bytes_a_second != 0) {
     Time& free_at = from.link_free_at[receiver->id()];
-    free_at = std::max(free_at, now_) + Time(1s) * std::ssize(*message) / from.link_bytes_a_second;
+    const Time takes = Time(1s) * std::ssize(*message) / from.link_bytes_a_second;
+    free_at = std::max(free_at, now_) + takes;
+    if (is_reply && takes >= 100ms) receiver->receives_until[from.address()] = free_at;
     held += free_at - now_;
   }
   const Time ready_at = now_ + held;

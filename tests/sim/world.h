@@ -43,6 +43,7 @@ class Machine final : public net::Io {
   uint64_t received_bytes() override;
   void offload(std::function<void()> work, std::function<void()> done) override;
   Time sending_at(const net::Address& peer) override;
+  Time receiving_at(const net::Address& peer) override;
 
   void start();
   // Kills the process. It starts again after `downtime`.
@@ -68,6 +69,8 @@ class Machine final : public net::Io {
   std::function<void()> after_event;
   std::function<void()> after_exit;  // Of its own accord.
   Time work_takes{};                 // Each job of a worker thread, such as a write to a busy disk.
+  // By sender, when the large replies that queue for it will have come.
+  std::map<net::Address, Time> receives_until;
   // Of each connection on which it sends. Without a rate, messages do not queue.
   Time link_delay{};
   uint64_t link_bytes_a_second = 0;
