@@ -55,3 +55,6 @@ The fallback and the standby stay. They make the common case quick, and they say
 
 - Adding up a copy's ticks, we first passed on a dropped part as a dropped row. A piece that is too long for short ticks may fit the longer ones, so that was a false `ring_full`, in 6 of 1,460 seeds. A copy now stops before such a row.
 - A heard segment first had the version of any other. The `close` of release 1.4.1 would have saved a standby's ticks as steps.
+- Salvage first chose between a running ring and a heard segment by the calendar time of their last rows. A ring of rows that were handed in has no such time, so the copy won, and 8 later steps were lost in one seed of 1,500. They are now compared by marks.
+- An offer was first taken whenever the run counted as over. It also does while ended ranks have yet to be heard by a new leaf, so a run without steps was saved as one step. The fallback had the same fault, 1.5 s later. Both now wait until a gap is due.
+- Each offer first gave the silent ranks another 10 s, so one run took over a minute to end.

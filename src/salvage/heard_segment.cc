@@ -237,15 +237,20 @@ void give_heard_rows(const segment::Segment::Shared& segment, const tree::Plan& 
   nodes.take_rows(std::move(rows));
 }
 
+bool reaches_past(const Schedule& cut, uint64_t end, const stored::Process& own) {
+  const Mark mark = cut.mark_of(end);
+  if (!cut.by_clock()) return mark.own_steps > own.own_steps();
+  return own.has_base_ns() && mark.ns > own.end_ns() + own.base_ns();
+}
+
 bool is_outdone_by(const TileBuffer& copy, const stored::Process& process, const tree::Plan& plan) {
   if (!copy.ranks().contains(process.life().rank())) return false;
-  const uint32_t place = process.life().rank() - copy.ranks().first;
-  const HeardProcess& heard = copy.lives().processes()[place];
+  const HeardProcess& heard = copy.lives().processes()[process.life().rank() - copy.ranks().first];
+  const Schedule& cut = copy.lives().schedule();
   const uint64_t end = heard.end_of_rows();
   return heard.opened_unix_ns == process.life().incarnation() && end > copy.released() &&
-         goes_on_by_other_schedule(copy.lives().schedule(),
-                                   {copy.released(), end - copy.released()}, plan) &&
-         piece_of(copy, place, end - 1).end_unix_ns > process.end_unix_ns();
+         goes_on_by_other_schedule(cut, {copy.released(), end - copy.released()}, plan) &&
+         reaches_past(cut, end, process);
 }
 
 bool is_outdone_by(const stored::Head& copy, const stored::Process& process,
@@ -253,7 +258,7 @@ bool is_outdone_by(const stored::Head& copy, const stored::Process& process,
   const auto has_later_rows = [&](const stored::Process& heard) {
     return heard.life().rank() == process.life().rank() &&
            heard.life().incarnation() == process.life().incarnation() &&
-           heard.end_unix_ns() > process.end_unix_ns();
+           reaches_past(cut_of(copy), heard.own_steps(), process);
   };
   return copy.has_heard() && std::ranges::any_of(copy.processes(), has_later_rows) &&
          goes_on_by_other_schedule(cut_of(copy), steps_in(copy), plan);

@@ -26,6 +26,9 @@ Schedule cut_of(const segment::stored::Head& head);
 // The steps by that schedule for which some rank has a row in it.
 StepRange steps_in(const segment::stored::Head& head);
 
+// Whether rows of `cut` that end before the step `end` go further than a host's `own` segment.
+bool reaches_past(const Schedule& cut, uint64_t end, const segment::stored::Process& own);
+
 // Whether a copy has later rows of that process, which follow the settled steps by another schedule
 // than the plan's. To save its own rows first would part the copy from the settled steps for good.
 bool is_outdone_by(const tree::TileBuffer& copy, const segment::stored::Process& process,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/roll.h"
+#include "salvage/heard_segment.h"
 #include "store/remains.h"
 #include "tree/census/opening.h"
 
@@ -61,11 +62,13 @@ auto worth_of(const KeptProcess* copy) {
 bool is_better(const KeptProcess& copy, const KeptProcess& other) {
   if ((!copy.is_heard() && !other.is_heard()) || opened_ns(&copy) != opened_ns(&other))
     return worth_of(&copy) > worth_of(&other);
-  const auto reach = [](const KeptProcess& one) {
-    return std::tuple(!one.is_heard() && one.stored().life().has_end(), one.stored().end_unix_ns(),
-                      !one.is_heard());
-  };
-  return reach(copy) > reach(other);
+  if (copy.is_heard() && other.is_heard())
+    return copy.stored().end_unix_ns() > other.stored().end_unix_ns();
+  const KeptProcess &heard = copy.is_heard() ? copy : other, &own = copy.is_heard() ? other : copy;
+  const bool heard_wins =
+      !own.stored().life().has_end() &&
+      reaches_past(cut_of(heard.segment->head()), heard.stored().own_steps(), own.stored());
+  return heard_wins == copy.is_heard();
 }
 
 }  // namespace

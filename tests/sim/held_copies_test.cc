@@ -40,6 +40,12 @@ int64_t saved_ms(const std::string& log) {
   return saved / 1ms;
 }
 
+bool has_a_segment(const NamedRun& run) {
+  return std::ranges::any_of(run.deployment.stores, [](Machine* store) {
+    return !store::list_segments(*store->disk).empty();
+  });
+}
+
 std::string finished(NamedRun& run) {
   run.finish();
   return run.deployment.run_history.log();
@@ -132,11 +138,7 @@ TEST(HeldCopies, GoFromTheStoresOnceTheirHostIsBack) {
   Scenario scenario = plain_scenario(2, 2);
   scenario.steps = 400;
   NamedRun run(0, scenario);
-  const auto is_on_a_store = [&] {
-    return std::ranges::any_of(run.deployment.stores, [](Machine* store) {
-      return !store::list_segments(*store->disk).empty();
-    });
-  };
+  const auto is_on_a_store = [&] { return has_a_segment(run); };
   EXPECT_FALSE(run.world.run_until(20s, is_on_a_store));
   run.deployment.agents[1]->pause(20s);
   EXPECT_TRUE(run.world.run_until(26s, is_on_a_store));
@@ -162,6 +164,26 @@ TEST(HeldCopies, CountForMoreThanAnOlderSegmentOfTheirHost) {
     run.world.run_until(run.world.now() + 10s);
     EXPECT_GE(saved_ms(killed(run)), (35s - kMostLost) / 1ms);
   }
+}
+
+// The rows of such a program say nothing of when they ended.
+TEST(HeldCopies, CountForLessThanTheLaterRowsOfARingThatStillRuns) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.steps = 200;
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) {
+      part.steps = 100;
+      part.fate = Fate::kHangs;
+    }
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(15s);
+  run.deployment.agents[1]->pause(1h);
+  ASSERT_TRUE(run.world.run_until(21s, [&] { return has_a_segment(run); }));
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(1h);
+  run.world.run_until(30s);
+  ASSERT_TRUE(has_a_segment(run));
+  EXPECT_EQ(run.check(run.deployment.salvage()).saved_steps, 100);
 }
 
 // A standby's ticks double once there are 124, which is after 160 s.

@@ -292,7 +292,8 @@ void Root::update_schedule() {
   clock_.keeper().write_to(plan_);
   plan_.set_widest_block_steps(clock_.widest_block_steps());
   announce_new_plan();
-  if (had_given_up) clock_.patience().restart_after_giving_up(io_.now());
+  if (had_given_up || clock_.keeper().follows_offer())
+    clock_.patience().restart_after_giving_up(io_.now());
 }
 
 // Nodes forget their children's progress when the plan changes, so the root does too. It starts the

@@ -41,6 +41,7 @@ bool ScheduleKeeper::has_standby_of(const wire::Plan& plan) const {
 
 const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   if (fallback_ && fallback_->first_step != at.settled) fallback_.reset();
+  follows_offer_ &= at.progress.silent() > 0;
   // Every new plan makes all ranks silent, so the one that has no ticks may be the last to be
   // heard.
   const bool may_be_unheard = at.progress.silent() > 0 && !at.gives_up_on_rows;
@@ -101,7 +102,11 @@ std::optional<Schedule> ScheduleKeeper::offered(const Situation& at) const {
     return std::nullopt;
   const Schedule offer = schedule_of(at.progress.offer().schedule());
   const bool follows_log = offer.first_step == at.settled || offer == saved_schedule_;
-  return follows_log && offer != schedule_ && !(offer.by_clock() && some_keep_steps_)
+  const bool has_just_ended = spent_offer_ && spent_offer_->first_step == at.settled &&
+                              spent_offer_->schedule.by_clock() == offer.by_clock() &&
+                              spent_offer_->schedule.tick_level == offer.tick_level;
+  return follows_log && offer != schedule_ && !has_just_ended &&
+                 !(offer.by_clock() && some_keep_steps_)
              ? std::optional(offer)
              : std::nullopt;
 }
@@ -113,6 +118,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
     return {
         .save_below = rescue_->whole_end, .hurry = true, .will_change = true, .only_whole = true};
   const std::optional<Rescue> ended = std::exchange(rescue_, std::nullopt);
+  if (ended && follows_offer_) spent_offer_ = Fallback{schedule_, at.settled};
   if (ended && ended->if_in_vain && at.settled == schedule_.first_step) return {ended->if_in_vain};
 
   const bool is_held_up = at.progress.silent() > 0 &&
@@ -127,8 +133,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
       (has_standby() && at.copies_may_go && held_up_for >= kFailure) ||
       ((!has_standby() || (steps_resumed_ns_ && at.progress.some_ended())) && held_up_for >= kHang);
   // A run is also over while the ranks that the roll has as ended have yet to be heard again.
-  const bool gives_up =
-      at.gives_up_on_rows && (at.progress.running() > 0 || held_up_for >= kFailure);
+  const bool gives_up = at.gives_up_on_rows && (at.progress.running() > 0 || at.has_waited_out);
   if (fallback_ && is_held_up && (gives_up || has_waited)) {
     const bool has_steps = has_standby() && !schedule_.by_clock();
     rescue_ = Rescue{fallback_->whole_end, now + kSettling,
@@ -137,6 +142,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   }
   if (const std::optional<Schedule> offer = offered(at); offer && at.has_waited_out) {
     tried_offer_at_ = at.settled;
+    follows_offer_ = true;
     rescue_ = Rescue{at.progress.offer().whole_end(), now + kSettling, schedule_};
     return {offer};
   }

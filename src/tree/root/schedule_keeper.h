@@ -33,6 +33,8 @@ class ScheduleKeeper {
   // Sets the schedule and its fallback.
   void write_to(wire::Plan& plan) const;
   bool has_standby() const { return fallback_ && fallback_->is_standby; }
+  // Whether an offer was taken, and ranks have been silent since. They have had their time.
+  bool follows_offer() const { return follows_offer_; }
   bool has_standby_of(const wire::Plan& plan) const;
 
   // The budget cannot hold the present ticks, even in the widest window.
@@ -81,6 +83,8 @@ class ScheduleKeeper {
   std::optional<uint64_t> fell_back_at_;      // If the last change was to the fallback.
   std::optional<uint64_t> tried_standby_at_;  // Where the run last fell back to a standby.
   std::optional<uint64_t> tried_offer_at_;
+  std::optional<Fallback> spent_offer_;  // The last that was taken, and where its rows ended.
+  bool follows_offer_ = false;
   int64_t elapsed_ns_ = 0;
   int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.
