@@ -111,6 +111,9 @@ class ProcessRing final : public Ring {
     rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) {
       if (run_clock_ns == 0) return;  // Nobody knows it yet.
+      const int64_t leap_ns = offset_ns - told_ahead_ns_.value_or(offset_ns);
+      if (leap_ns < 0) return;  // The reading is older than the last.
+      note_leap(leap_ns);
       // Whoever seals the ring needs this to date a death. Small changes are not worth a write.
       if (!told_ahead_ns_ || *told_ahead_ns_ / kShortestTickNs != offset_ns / kShortestTickNs)
         keep_base(offset_ns);
@@ -119,10 +122,7 @@ class ProcessRing final : public Ring {
     }
     // The run's clock is the fastest of all hosts', so this one can only fall behind.
     const int64_t behind_ns = offset_ns - *base_ns_;
-    // Hosts that are told the clock after a leap put their past that much later than this one's.
-    const int64_t leap_ms = (behind_ns - std::max(drift_ns_, ring_->drift_ns.load())) / 1'000'000;
-    if (leap_ms > kUsualClockErrorMs)
-      note_clock_error(std::min<int64_t>(ring_->clock_error_ms + leap_ms, kUnknownClockError));
+    note_leap(behind_ns - std::max(drift_ns_, ring_->drift_ns.load()));
     drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
     keep_base(*base_ns_);
     keep(ring_->drift_ns, drift_ns_);
@@ -252,6 +252,12 @@ class ProcessRing final : public Ring {
     // Only a sound record of where it ended lets all after that count as zero.
     const bool has_finished = ring_->status == RingHeader::kExitedWell && pieces_.has_sound_start();
     return has_finished ? ProcessState::kFinished : ProcessState::kEnded;
+  }
+
+  // What is dated after a leap of the run's clock lies that much later than what was before.
+  void note_leap(int64_t ns) {
+    if (const int64_t ms = ns / 1'000'000; ms > kUsualClockErrorMs)
+      note_clock_error(std::min<int64_t>(ring_->clock_error_ms + ms, kUnknownClockError));
   }
 
   void keep_base(int64_t base_ns) {

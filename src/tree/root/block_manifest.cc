@@ -64,6 +64,13 @@ int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step
   return std::clamp<int64_t>(since_ns, 0, kLongestNs);
 }
 
+// Without the run's clock, only calendars tell steps that lie beside a finished rank's last from
+// those of a late rank. So nothing does if they say that the ranks began far apart.
+bool rests_on_unequal_calendars(const wire::Census& census) {
+  return census.some_lack_clock() && census.some_gone() &&
+         census.last_opened_ns() - kLateStartNs > census.first_opened_ns();
+}
+
 // The run's age at a step's end.
 struct Age {
   int64_t least_ns = 0;
@@ -176,7 +183,8 @@ void describe_processes(const format::Header& header, const wire::Census& census
 // that none measured. The calendar only dates the run's start.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
                                          format::Ledger& ledger) {
-  ledger.set_clock_error_ms(clock_error_ms(census, ledger));
+  ledger.set_clock_error_ms(rests_on_unequal_calendars(census) ? kUnknownClockError
+                                                               : clock_error_ms(census, ledger));
   std::vector<format::StepTime> times;
   const auto tick_ns = static_cast<int64_t>(block.tick_us()) * 1000;
   int64_t elapsed_ns = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
