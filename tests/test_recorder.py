@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 
 import pytest
@@ -23,7 +24,7 @@ def rings():
 
 
 @pytest.mark.parametrize("library, exports, needs", [
-    ("liblaggard.so", "laggard_", set()),
+    ("liblaggard.so", "laggard_|_[eE]xit$", set()),
     ("liblaggard_mpi.so", "P?MPI_|mpi_|__gmon_start__|__asan_default_options$", {"liblaggard"}),
     ("liblaggard_kokkos.so", "kokkosp_", {"liblaggard"}),
 ])
@@ -36,6 +37,14 @@ def test_libraries_cannot_clash_with_the_application(library, exports, needs):
     headers = call("objdump", "-p", BUILD / library).stdout
     assert set(re.findall(r"NEEDED\s+(\w+)", headers)) == {"libc", "libpthread"} | needs
     assert "Version References" not in headers  # An older glibc would refuse to start the program.
+
+
+def test_exit_goes_on_to_a_later_tool_with_its_status(tmp_path):
+    (tmp_path / "tool.c").write_text(
+        '#include <sys/syscall.h>\n#include <unistd.h>\n'
+        'void _exit(int status) { for (;;) syscall(SYS_exit_group, status + 1); }\n')
+    call("cc", "-shared", "-fPIC", tmp_path / "tool.c", "-o", tmp_path / "tool.so")
+    call(sys.executable, "-c", "import os; os._exit(6)", LD_PRELOAD=f"{BUILD}/liblaggard.so:{tmp_path}/tool.so", status=7)
 
 
 def test_the_static_recorder_offers_every_call_that_a_tool_makes():
@@ -112,7 +121,7 @@ def test_full_tmpfs_is_a_harmless_failure(tmp_path):
     done = call("unshare", "--map-root-user", "--mount", "sh", "-c", script, BUILD / "minimal",
                 LAGGARD_RINGS=str(tmp_path))
     assert re.fullmatch("laggard: .*No space left on device\n", done.stderr)
-    assert done.stdout == ""
+    assert done.stdout == "unmade\n"  # The word of it, which takes no room.
 
 
 def test_minimal_example_names_the_rank_that_it_slows(tmp_path):

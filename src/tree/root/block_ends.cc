@@ -32,8 +32,9 @@ Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uin
   const int64_t start_ns = start_of_run(census, ledger);
   if (endings.last_finish_ns > 0)
     endings.last_finish_ns = std::max<int64_t>(endings.last_finish_ns - start_ns, 0);
+  // The host that began first may be silent, and not know of later leaps. So two errors add up.
   const bool has_bound = clock_error_ms(census, ledger) != kUnknownClockError;
-  const int64_t error_ns = has_bound ? clock_error_ms(census, ledger) * int64_t{1'000'000} : 0;
+  const int64_t error_ns = has_bound ? clock_error_ms(census, ledger) * int64_t{2'000'000} : 0;
   for (Death& death : endings.deaths) {
     death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns - error_ns, 0);
     if (!has_bound) death.latest_ns.reset();

@@ -78,7 +78,7 @@ struct Age {
 };
 
 // It is no less than any rank's. The run's clock makes up for one that began late. Calendars are
-// many clocks, and count only where they agree with that one, or some rank lacks it.
+// many clocks, and count only where they lie within that one's error, or some rank lacks it.
 Age age_at(const wire::Census& census, const wire::Census::Step& step,
            const format::Ledger& ledger) {
   const int64_t own_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
@@ -86,17 +86,15 @@ Age age_at(const wire::Census& census, const wire::Census::Step& step,
   if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns())
     return {own_ns, by_calendars_ns};
   const int64_t by_clock_ns = std::min(step.end_ns() - start_of_run(census, ledger), kLongestNs);
-  constexpr int64_t kMsNs = 1'000'000;
-  if (census.some_lack_clock() ||
-      std::abs(by_calendars_ns - by_clock_ns) <= kUsualClockErrorMs * kMsNs) {
+  constexpr int64_t kMsNs = 1'000'000, kUsualNs = kUsualClockErrorMs * kMsNs;
+  if (census.some_lack_clock() || std::abs(by_calendars_ns - by_clock_ns) <= kUsualNs) {
     return {std::max(own_ns, std::min(by_clock_ns - kClocksAgree.count(), by_calendars_ns)),
             by_calendars_ns};
   }
-  const int64_t error_ns = std::max(ledger.clock_error_ms(), kUsualClockErrorMs) * kMsNs;
-  const int64_t most_ns = by_calendars_ns < by_clock_ns - error_ns
-                              ? by_clock_ns + error_ns
-                              : std::min(by_calendars_ns, by_clock_ns + error_ns);
-  return {std::max(own_ns, by_clock_ns - error_ns), std::max(own_ns, most_ns)};
+  const int64_t least_ns = by_clock_ns - kUsualNs - ledger.clock_error_ms() * kMsNs;
+  const int64_t most_ns =
+      std::min(by_clock_ns + kUsualNs, by_calendars_ns >= least_ns ? by_calendars_ns : kLongestNs);
+  return {std::max(own_ns, least_ns), std::max(own_ns, most_ns)};
 }
 
 }  // namespace
