@@ -13,4 +13,6 @@ although its calendar lies within the round trip.
 **Fix** The run's clock lies between a reading and that plus its round trip. If the host's calendar lies there too, it is taken instead.
 A host with both a slow link and a wrong calendar is still placed only to within its round trip, since nothing tells how that divides between the two ways.
 
+The trace now states that round trip, as [the clock's error](../clock-error.md).
+
 **Test** `tests/bugs/ticks/congested_link_shifts_a_hosts_ticks.py`.

@@ -7,6 +7,7 @@
 **Cause** A count books no time, so its piece does not say when it came. That does no harm while the ring's ticks end with the run's. Until its agent has come, they may not, and a piece
 in which the rank made no other call is then divided between two ticks, with all its counts in the first.
 
-**Fix** None. To date each count would make it a timed call, [which changes the MPI library's times](../counting-changes-no-time.md).
+**Fix** A count still books no time, [which would change the MPI library's times](../counting-changes-no-time.md). But the piece notes when the last one came, and is still only from then on.
+So such ticks are a `clocks_apart` gap, as they are after any other call.
 
-**Test** `TickTest.ACountInAStillPieceIsExpectedToGoToItsFirstTick`.
+**Test** `TickTest.ACountInAStillPieceNeverGoesToTheTickBefore`.

@@ -6,6 +6,9 @@
 
 **Cause** Handlers that are older than `main` run with the destructors, which are told no status. So they do when the plug-in is unloaded.
 
-**Fix** It is open, and nothing was built. `on_exit` has the status, but its handler would outlive the plug-in's code, and keeping the plug-in loaded would change the program. The shared recorder has no such fault.
+**Fix** `exit` first runs its thread's handlers. The plug-in gives the main thread one that is the C library's `sem_post`, and so outlives it. If that has run when the destructors come,
+the process is exiting, the ring is left open, and its status decides. A handler of our own would keep the plug-in loaded, and one of `on_exit` would outlive its code.
 
-**Test** `tests/bugs/ends/early_plug_in_takes_a_failure_for_a_finish.py`, which is expected to fail.
+**Still open** If another thread calls `exit`, nothing tells that from unloading.
+
+**Test** `tests/bugs/ends/early_plug_in_takes_a_failure_for_a_finish.py`.

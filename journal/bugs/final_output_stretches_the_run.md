@@ -11,4 +11,6 @@ among those that measure.
 alone will not do, since those of ranks that began late would shorten true steps. Where hosts' calendars differ, up to that much
 of the overlap is still added.
 
+Since [the clock's error](../clock-error.md), the run's clock bounds the step's end where calendars disagree with it, so no overlap is added.
+
 **Test** `ends/final_output_stretches_the_run`; `simulation --rough`, which failed on 27 seeds of 1,000 without it.

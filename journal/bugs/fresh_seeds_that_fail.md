@@ -8,18 +8,18 @@ A seed's run changes with the code, so these may not repeat.
 |---|---|---|
 | `--rough` 562200353 and 21 more | A gap is falsely `out_of_reach` | The product: salvage took rows that a full ring dropped for freed ones. Since mended |
 | 562100449 | Steps came from nowhere | The product: segments were 1.5 s late, so a run without steps was saved as one step. No value is wrong |
-| `--segments` 55008187 | A run of 6.8 s is saved as 7.8 s | The product, after an aggregator's steady clock jumped by 4 s. Not traced |
+| `--segments` 55008187 | A run of 6.8 s is saved as 7.8 s | The product, after an aggregator's steady clock jumped by 4 s. One host was told the clock before that and one after. Since mended, by [the clock's error](../clock-error.md) |
 | `--segments` 57009034 | The run does not end | The product. [Since mended](root_falls_back_for_ever.md) |
 | `--rough` 562200531, `--segments` 71008282 | A gap is falsely `ring_full` | The product. In both, a root changed the schedule after a gap and died before it had saved a step of the new one. The rings seem to have freed time that its successor wanted |
-| `--rough` 562204149 | The run is wrongly called interrupted | The product, with a deadline of 5 s. After all aggregators restarted, both agents held their rings back for 10 s, as they do when they doubt the run's clock, and the root gave up at that moment. The rows were kept for `close --out` |
+| `--rough` 562204149 | The run is wrongly called interrupted | The product, with a deadline of 5 s. After all aggregators restarted, both agents held their rings back for 10 s, as they do when they doubt the run's clock, and the root gave up at that moment. The rows were kept for `close --out`. Since mended: such an agent says so, and the root waits |
 | `--rough` 562203855 and two more | The gap of an unseen death is too long | The checker, in the one that was traced: it missed a later death in the same gap. Corrected |
 | `--segments` 56000782 | The same | The checker: the gap is the run's last, and the 658 ms are those until another rank's death. Corrected |
 | `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md). Since mended |
-| `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart |
+| `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart. It no longer fails |
 | `--counts` 562401045 and ten more | Cells are missing | The checker, in those that were looked at: a tiny budget gives up a block's counts first, and says so, but it read them as zeros. Corrected |
 | `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before. Corrected |
 | 650000257, of three kinds | The same, of rank 2 | The checker: that rank was ahead, and had died before a gap. Corrected |
 
 **Fix** None for the others. After the first corrections, 3,000 fresh seeds each of the usual kind, `--rough`, `--counts` and `--segments` had only 650000257.
 
-**Test** `simulation.open_seed_55008187` is expected to fail. `Outage.AcrossAJumpOfTheClockIsExpectedToLengthenTheRun` has one host told the clock before a jump, and another after it.
+**Test** `simulation.segments_seed_55008187` and `simulation.rough_seed_562204149`. `Outage.AcrossAJumpOfTheClockStatesItAndDoesNotLengthenTheRun` has one host told the clock before a jump, and another after it.

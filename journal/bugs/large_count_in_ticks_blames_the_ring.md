@@ -11,7 +11,8 @@ census drops that count from the block, as the budget does. The block's other ti
 
 The first fix only gave the gap its true reason. The second nearly saved a wrong value: the naming of functions masked each value with the limit, which made zero of the new mark.
 
-**Still open** Steps that a ring merges are one piece, which the recorder drops if any value is past the limit. `counts/large_count_in_merged_steps_costs_their_times` shows it.
+Steps that a ring merges are one piece, which the recorder dropped if any value was past the limit. It now stops such a count at one more than the limit, and keeps the piece.
+`counts/large_count_in_merged_steps_costs_their_times` shows that.
 
 **Test** `counts/large_count_in_ticks_blames_the_ring`, `counts/large_count_costs_a_tick_its_times`, `TileBufferTest.ASumPastTheLimitCostsOnlyItsCountButATimeItsStep`
 and `Translator.PassesOnThatACountIsPastItsLimit`.

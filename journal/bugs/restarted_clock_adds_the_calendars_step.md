@@ -8,4 +8,6 @@
 
 **Fix** It starts the clock again only for rows that wait for it, and then leaves 3.5 s for a host that remembers. One case is left: all hosts that know the clock are silent, while one that never knew it is heard.
 
+That case is now marked, by [the clock's error](../clock-error.md). Nothing can relate the two clocks while those who know the first are silent.
+
 **Test** `ticks/restarted_clock_adds_the_calendars_step`.

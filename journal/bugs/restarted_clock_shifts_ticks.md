@@ -15,4 +15,6 @@ shift remains.
 
 Keeping the clock against the calendar was rejected: a new root whose calendar is ahead would then put a hole into every ring.
 
+That shift is now marked: a ring that is told a new clock has an unknown error. See [the clock's error](../clock-error.md).
+
 **Test** `ticks/restarted_clock_shifts_ticks`, `ticks/late_agent_gets_a_young_clock`, which fail before the fix.

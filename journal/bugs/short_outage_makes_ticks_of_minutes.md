@@ -12,7 +12,8 @@ The same ring needs no outage if the program marks no step: a host that was give
 piece that takes several of those multiplies the tick by 8 or more. A tick's end is chosen when it begins, and stays
 when the ring is freed.
 
-**Fix** None. That ring has room for five pieces. These ways were thought through, and not built:
+**Fix** A ring has room for 32 pieces of ticks, by [the rule on ends](../known-ends.md), and the same outage makes ticks of 10 s. It is still open where a host
+has too little memory for that, since long ticks are better than no ring. These ways were thought through, and not built:
 
 | Option | Why not |
 |---|---|
@@ -22,4 +23,4 @@ when the ring is freed.
 | End it when the agent says that saving works | The smallest tick around a piece of 20 s is 82 s or more half of the time, since ticks end on multiples of their length |
 | The same, and one window up to a moment that the root names | It would work. It needs a new message to the recorders, and pieces whose level is fixed only at their end |
 
-**Test** `tests/bugs/ticks/short_outage_makes_ticks_of_minutes.py`.
+**Test** `tests/bugs/ticks/short_outage_makes_ticks_of_minutes.py`, and `TickTest.ASmallRingsTicksStayShorterThanTheOutage`.

@@ -7,6 +7,6 @@ The trace had 1.6 s, with no gap or warning, 5 times of 5. It has 25 s if the st
 
 **Cause** `Leaving::flush_all_steps` notes only the steps that were whole at the signal. `has_time_without_rows` is asked again at each tick, and is false once the step has ended.
 
-**Fix** It is open.
+**Fix** A stopping agent seals every running rank, by [the rule on ends](../known-ends.md).
 
-**Test** `salvage/step_that_ends_while_its_agent_stops_is_not_sealed`, which is expected to fail.
+**Test** `salvage/step_that_ends_while_its_agent_stops_is_not_sealed`, which now has 22 s.

@@ -10,6 +10,6 @@ Open MPI it lacked none. It is no regression: the whole open block was lost befo
 signal, and then waits for its beat, and the root is asked to save only with each probe. This comes from reading the
 code. The very last step before SIGSTOP cannot be saved, so the manual promises too much.
 
-**Still open** Agents could send on every tick until the stop, which was not tried. The last moments cannot be saved in any case.
+**Fix** For 3 s after the signal, an agent sends at every look, and asks that all its steps be saved. The last look before the stop cannot be saved in any case.
 
-**Test** `launch/suspended_ranks_of_mpich_lose_their_last_steps`, which is expected to fail.
+**Test** `launch/suspended_ranks_of_mpich_lose_their_last_steps`, which now lacks 3 steps of 20 ms.

@@ -6,7 +6,6 @@
 
 **Cause** The finish is a handler of `exit`, which `_exit` and `quick_exit` do not run. The agent is no rank's parent, so it does not learn the status.
 
-**Fix** It is open, and nothing was built. The library could define `_exit` itself, but that is also called in signal handlers and after `vfork`, and a library that comes by `dlopen` would not get it.
-Only recent kernels tell a process's status to another than its parent.
+**Fix** The shared library notes the status of `_exit` in the ring, and the agent asks the kernel. Without either, the status is unknown. See [the rule on ends](../known-ends.md).
 
-**Test** `tests/bugs/ends/underscore_exit_0_is_a_death.py` and `loaded_recorder_makes_exit_after_finalize_a_death.py`, which are expected to fail.
+**Test** `tests/bugs/ends/underscore_exit_0_is_a_death.py`, `loaded_recorder_makes_exit_after_finalize_a_death.py` and `unseen_end_is_said_to_be_a_death.py`.
