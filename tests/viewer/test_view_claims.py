@@ -126,4 +126,5 @@ def test_the_card_on_rebalancing_gives_the_range_that_the_report_does(laggard, p
     [report] = laggard.json("report", samples / "moving.lag")
     least, most = (round(100 * report["remedies"][f"{end}_saved_ns"] / report["wall_ns"]) for end in ("least", "most"))
     with serving(laggard, "view", samples / "moving.lag") as viewer:
-        assert most > least + 1 and f"probably save {least}–{most}%" in page.open(viewer.url).text(".rebalancing summary")
+        assert most > least + 1
+        assert f"probably save {least}–{most}%" in page.open(viewer.url).text(".rebalancing summary")
