@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/file.h"
-#include "sim/world.h"
+#include "sim/false_alarms.h"
 #include "store/proposer.h"
 #include "store/store.h"
 
@@ -574,17 +574,7 @@ TEST_P(Fork, ASoundStoreKeepsItsLog) {
   store::RunState state = files.load().state;
   state.clear_may_lack_records();
   files.save(state, 0, "");
-  world_.tamper = [](net::Service, net::Bytes& bytes) {
-    store::Message message = store::parse(*bytes).value();
-    if (!message.has_gossip() && !message.has_page()) return;
-    store::Gossip& gossip =
-        message.has_page() ? *message.mutable_page() : *message.mutable_gossip();
-    for (store::RunEntry& entry : *gossip.mutable_runs()) {
-      entry.mutable_state()->clear_may_lack_records();
-      entry.mutable_state()->clear_forked_after();
-    }
-    bytes = net::serialize(message);
-  };
+  keep_losses_quiet(world_, 1h);
   store(2).revive();
   wait(1s);
   add_other_writer();
