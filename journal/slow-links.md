@@ -34,6 +34,10 @@ rates that are a factor of two apart, and going also needs the run to be behind.
   never arrived. It now says at once that it has heard the question.
 - **The need was taken from the root's time of a step,** which is measured over one block, and read 4 or 8 MB/s for the same rows. A new root
   had none yet. It now has its own count over 5 s.
+- **Equal links are not measured as equal if they lose packets.** In one seed of some thousands, two links that each lost 20% took 24 and 64 kB/s, and a tile
+  moved for nothing. One measurement now has to show a factor of eight, or else two in a row a factor of two.
+- **The need counted 32 bytes beside each row,** which really come with each message. Of small rows that made five times their rate, and a link that was
+  enough did not pass for it.
 - **The simulated agents accused sound leaves,** since its links did not show that bytes were moving, as a socket does. That was the simulation's fault.
 
 ## Blaming ranks

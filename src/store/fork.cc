@@ -44,7 +44,8 @@ void Fork::advance(const Mark& committed) {
     if (!peer || comparisons_[index] || peer->committed.records() == 0 ||
         peer->committed.records() > committed.records())
       continue;
-    const auto comparison = comparisons_[index] = std::make_shared<Comparison>(peer->committed);
+    const auto comparison = comparisons_[index] =
+        std::make_shared<Comparison>(Comparison{.mark = peer->committed, .differs = {}});
     const auto differs = std::make_shared<bool>();
     context_.read(
         [&files = files_, mark = peer->committed, differs] { *differs = files.contradicts(mark); },

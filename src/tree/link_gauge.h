@@ -42,18 +42,18 @@ class LinkGauge {
   const uint32_t index_;
 
   wire::LinkQuestion question_;
-  bool is_asked_ = false;
   net::Time due_at_ = net::kNoDeadline;  // The next try's beginning, or the present one's end.
   uint32_t tries_ = 0;
   uint32_t slow_tries_ = 0;
   uint64_t best_rate_ = 0;
+  bool is_asked_ = false;
   bool has_answer_ = false;
 
   // Of the present try.
   std::optional<net::Time> began_at_;
   uint64_t received_before_ = 0;
-  char mark_ = 0;                           // Every byte that it sends.
   std::map<net::Address, size_t> awaited_;  // The size of each store's next echo.
+  char mark_ = 0;                           // Every byte that it sends.
   bool was_paused_ = false;
 };
 

@@ -71,6 +71,15 @@ TEST_P(SlowLeaf, HandsOverOnceAndIsNamed) {
   EXPECT_EQ(run.watch.failovers, failovers);
 }
 
+TEST_P(SlowLeaf, HandsOverToOneThatIsOnlyAFewTimesAsFast) {
+  BusyRun run(GetParam(), 2min);
+  for (Machine* aggregator : run.deployment.aggregators)
+    aggregator->narrow_link.bytes_a_second = run.usual_rate * 5 / 2;
+  run.link(run.leaf).bytes_a_second = run.usual_rate * 2 / 3;
+  EXPECT_TRUE(run.is_left_without_work(90s));
+  EXPECT_EQ(run.finish().gap_steps, 0);
+}
+
 TEST_P(SlowLeaf, HandsOverIfItsLinkLosesPackets) {
   BusyRun run(GetParam(), 2min);
   run.link(run.leaf).loss_percent = 20;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "model/text.h"
 #include "tree/timing.h"
@@ -16,11 +17,12 @@ constexpr net::Time kBehind = 5s;
 constexpr net::Time kTimeToAnswer = 20s;
 constexpr net::Time kLongestPauseBehind = 1min;
 constexpr net::Time kLongestPause = 5min;
+// Another link must be so many times as fast at two questions in a row, or else at one.
+constexpr uint64_t kFaster = 2;
+constexpr uint64_t kSurelyFaster = 8;
 constexpr int kAmpleAnswersToReturn = 2;
 constexpr int kMostDoublings = 5;
 
-// What comes with a row besides its values.
-constexpr uint64_t kBytesBesideARow = 32;
 // Less would be too few packets to meet the losses of a link, and more too much for the stores.
 constexpr uint64_t kLeastRate = 128'000;
 constexpr uint64_t kMostRate = 32'000'000;
@@ -90,8 +92,7 @@ void SlowLinks::ask(const Plan& plan) {
   const Tiling tiling = plan.tiling();
   const uint64_t tiles = (tiling.tiles() + links_.size() - 1) / links_.size();
   const uint64_t ranks = std::min<uint64_t>(tiles * tiling.tile_ranks, tiling.ranks);
-  const double rate =
-      1.5 * steps_a_second_ * static_cast<double>(ranks * (row_bytes_ + kBytesBesideARow));
+  const double rate = 1.5 * steps_a_second_ * static_cast<double>(ranks * row_bytes_);
   needed_rate_ = static_cast<uint64_t>(std::clamp<double>(rate, kLeastRate, kMostRate));
   question_.set_id(io_.random() | 1);
   question_.set_ample_rate(2 * needed_rate_);
@@ -102,6 +103,7 @@ void SlowLinks::ask(const Plan& plan) {
   for (Link& link : links_) {
     link.rate.reset();
     link.late_since.reset();
+    link.was_outdone = std::exchange(link.is_outdone, false);
   }
 }
 
@@ -144,7 +146,7 @@ bool SlowLinks::are_neighbours(uint32_t one, uint32_t other) const {
 }
 
 // The aggregators of one host share its link.
-std::optional<uint32_t> SlowLinks::better_than(uint32_t aggregator) const {
+std::optional<uint32_t> SlowLinks::better_than(uint32_t aggregator, uint64_t factor) const {
   uint64_t hosts_rate = 0;
   for (uint32_t other = 0; other < links_.size(); ++other) {
     if (are_neighbours(aggregator, other)) hosts_rate += links_[other].rate.value_or(0);
@@ -153,17 +155,21 @@ std::optional<uint32_t> SlowLinks::better_than(uint32_t aggregator) const {
   for (uint32_t other = 0; other < links_.size(); ++other) {
     const Link& link = links_[other];
     const uint64_t rate = link.rate.value_or(0);
-    if (rate / 2 <= hosts_rate || rate < needed_rate_ / 2) continue;
+    if (rate / factor <= hosts_rate || rate < needed_rate_ / 2) continue;
     if (!link.is_slow) return other;
     if (may_return(link)) better = other;
   }
   return better;
 }
 
+// Links that lose equally many packets can differ by a factor of three in one measurement.
 void SlowLinks::judge(uint32_t aggregator) {
-  const Link& link = links_[aggregator];
+  Link& link = links_[aggregator];
   if (link.is_slow || !link.rate || !link.is_short) return;
-  const std::optional<uint32_t> better = better_than(aggregator);
+  link.is_outdone = better_than(aggregator, kFaster).has_value();
+  const std::optional<uint32_t> better =
+      better_than(aggregator, link.was_outdone ? kFaster : kSurelyFaster);
+  if (link.is_outdone) pause_ = kTimeToAnswer;
   if (!better) return;
   spdlog::warn(
       "aggregator {} cannot keep pace: its link takes {} a second, and that of {} takes {}",

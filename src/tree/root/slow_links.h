@@ -2,7 +2,7 @@
 //
 // Being behind says nothing of whose fault it is, and to move a tile on a guess would only add to
 // the load. So a root that is behind has every aggregator measure its link. One is *slow* if its
-// link is short of what its rows need, while another host's is enough and twice as fast. It then
+// link is short of what its rows need, while another host's is enough and clearly faster. It then
 // counts as failed, until its link has twice been found ample. No link is measured in a run that
 // keeps pace, unless an aggregator is waiting to come back.
 #pragma once
@@ -38,7 +38,10 @@ class SlowLinks {
     std::optional<uint64_t> rate;         // Bytes a second, in answer to the latest question.
     bool is_short = false;                // By its latest answer to any.
     std::optional<net::Time> late_since;  // Its replies have been from before that question.
-    int ample_answers = 0;                // In a row.
+    // Another's was twice as fast, at the latest question and at the one before.
+    bool is_outdone = false;
+    bool was_outdone = false;
+    int ample_answers = 0;  // In a row.
     bool is_slow = false;
     int times_slow = 0;
     net::Time returns_after = net::kAtOnce;
@@ -51,7 +54,7 @@ class SlowLinks {
   void ask(const Plan& plan);
   bool are_neighbours(uint32_t one, uint32_t other) const;
   bool may_return(const Link& link) const { return io_.now() >= link.returns_after; }
-  std::optional<uint32_t> better_than(uint32_t aggregator) const;
+  std::optional<uint32_t> better_than(uint32_t aggregator, uint64_t factor) const;
   void judge(uint32_t aggregator);
   void find_slow(uint32_t aggregator);
   void bring_back(uint32_t aggregator);
