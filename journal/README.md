@@ -67,11 +67,13 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [tree-protocol](tree-protocol.md): The tree holds nothing that cannot be sent again.
 - [segments](segments.md): Unsaved rows are sealed on the stores or on disk, and salvage is one function.
 - [footing](footing.md): The log says where a ring without the run's clock lies.
+- [slow-links](slow-links.md): An aggregator whose link cannot keep pace counts as failed, if another's is measured to be better.
 - [load-or-failure](load-or-failure.md): Timeouts tell load from failure.
 - [failover-limits](failover-limits.md): How much a survivor may take over.
 - [crashing-encoder](crashing-encoder.md): A block that crashes the encoder becomes a gap.
 - [log-design](log-design.md): One record is in flight, and logs are the same bytes everywhere.
 - [log-pieces](log-pieces.md): Records travel in pieces.
+- [saved-records-stay](saved-records-stay.md): A store sets its log aside only on proof, and no one event takes two stores.
 - [store-identity](store-identity.md): Any store serves an ended run, and a folder belongs to one cluster.
 - [crowded-stores](crowded-stores.md): A store's work for a request does not grow with its runs, and slowness causes no more requests.
 - [no-only-holder](no-only-holder.md): Leaves keep off their tiles' hosts, or a second aggregator has the rows.

@@ -314,6 +314,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hang_is_not_saved_on_a_starved_root](hang_is_not_saved_on_a_starved_root.md): A hang is not saved while the root keeps losing its core.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
 - [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
+- [healthy_run_is_held_up](healthy_run_is_held_up.md): `status` says that ranks hold up a healthy run.
 - [heir_loses_the_election_and_the_block](heir_loses_the_election_and_the_block.md): Heir loses the election and the block.
 - [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
 - [host_given_back_far_ahead](host_given_back_far_ahead.md): A finished host that was given back far ahead took its last steps with it.
@@ -344,6 +345,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts did not finish in the simulation.
+- [lossy_root_loses_steps](lossy_root_loses_steps.md): A root that loses packets stays the root until the rings overflow.
 - [lost_host_takes_a_stepless_run](lost_host_takes_a_stepless_run.md): Lost host takes a stepless run.
 - [lost_hosts_gap_blames_the_survivors](lost_hosts_gap_blames_the_survivors.md): The later part of a lost host's gap blamed the survivors' rings.
 - [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
@@ -397,6 +399,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sigterm_in_a_rest_saves_old_steps](sigterm_in_a_rest_saves_old_steps.md): SIGTERM to an aggregator in a rest left up to 10 s of whole steps unsaved.
 - [sigterm_leaves_late_rows_unsaved](sigterm_leaves_late_rows_unsaved.md): Sigterm leaves late rows unsaved.
 - [sigterm_saves_nothing_of_a_stepless_run](sigterm_saves_nothing_of_a_stepless_run.md): SIGTERM to the roles saves nothing of a run that awaits its first step.
+- [slow_aggregator_keeps_its_tile](slow_aggregator_keeps_its_tile.md): An aggregator on a thin link keeps its tile beside an idle one.
 - [slow_calls_after_the_last_step_are_lost](slow_calls_after_the_last_step_are_lost.md): Long regions after the last step were lost with a kill.
 - [slow_disk_no_root](slow_disk_no_root.md): Candidates for root outbid each other for ever.
 - [slow_early_finisher_turns_to_ticks](slow_early_finisher_turns_to_ticks.md): An early finisher's last work still turns a run to ticks if the others' steps get quicker without it.
