@@ -17,14 +17,14 @@ Ten known losses and wrong answers had one root: at an end, something guessed.
 
 ## The rule
 
-- An agent seals 5 s after its host's last end, whatever its links do. When it leaves, it seals every rank. After SIGTSTP it sends at every look.
+- An agent seals 5 s after its host's last end, however large its messages are. Only one that is overdue and still leaving puts that off. When it leaves, it seals every rank. After SIGTSTP it sends at every look.
 - A process has died only if its status says so. The status is one word in the ring, written by the process as it exits, or by whoever the kernel told. Without it the process has
   *ended*, which cuts steps as a death does, but has its own words in every reader.
 - A ring holds 1,328 steps beside the block in progress, and 32 pieces of ticks. It tries to grow to twice 1,328, and the root narrows a block where it has not.
 - A count stops at one more than its limit, and never costs a piece.
 - A process that cannot make its ring leaves a link, which takes no room. Its steps are gaps at once, with that cause.
 
-It deleted `has_time_without_rows`, the wait for a slow link, the choice of which running ranks to seal, `Agent::hurry` and `step_bytes_of`.
+It deleted `has_time_without_rows`, the choice of which running ranks to seal, `Agent::hurry` and `step_bytes_of`.
 
 ## Where a status can come from
 
@@ -41,7 +41,7 @@ It deleted `has_time_without_rows`, the wait for a slow link, the choice of whic
 
 | Option | Why not |
 |---|---|
-| Put off sealing only while one message has been on its way for a second | A paused leaf's kernel goes on answering, so that is one more guess. Not built |
+| Never put off sealing | Built first. On a link of 700 kbit/s, a segment's four copies competed with its rows, and a block took 34 s or more where its rows need 15 s. I had looked for that test, and missed it |
 | A longer ring file, so that 1,024 regions can have blocks of half a ring too | Its size is how an agent knows a ring of release 1.4. From about 700 regions on, the root narrows the block instead, to about 300 steps at 1,024 |
 | Save the steps without a rank that has no ring, as if it had ended | It runs, and the others wait for it. The ten slowest would not be exact, and the blame would fall on another |
 | Put such a ring in a file on disk, or in anonymous memory | The first takes page faults in recording calls. The second goes with its process, before a late agent has read it |
@@ -52,7 +52,6 @@ A wrong guess of mine: I took the study's "32 full pieces" for a size that every
 
 - On a kernel before 6.15, most ranks that a signal kills are "ended (status unknown)", where they used to be called dead. Their time and place are known as before.
 - Every agent that stops while its ranks run writes a segment.
-- On a thin link, a segment's four copies now share the link with the last rows.
 - An unmodified MPI program takes 4.0 MB of shared memory for each rank, not 2.2 MB. A ring of a chosen size has up to 35 KB more for ticks.
 - With 70 to 150 regions and no memory to grow into, the widest block has 265 to 1,300 steps, where it had 800 to 1,300.
 - A suspension saves up to ten short blocks a second, for 3 s.

@@ -55,6 +55,7 @@ void Agent::on_gone(const net::Address& peer) {
 
 void Agent::on_tick() {
   if (moved_at_ && io_.now() - *moved_at_ >= kSettling) moved_at_.reset();
+  sealing_.watch_links(streams_);
   find_rings();
   leaving_.flush_if_suspension_is_near(newcomers_, streams_);
   for (auto& [tile, stream] : streams_) poll(tile, stream);

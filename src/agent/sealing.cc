@@ -68,6 +68,18 @@ Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
       directory_(cluster.stores),
       origin_(origin_of(cluster, host)) {}
 
+// On a slow link, the copies of a segment would crowd out the very rows that are still on their
+// way. Only a message that is overdue and still leaving shows that. Its size shows nothing.
+void Sealing::watch_links(const Streams& streams) {
+  if (!all_ended_at_) return;
+  for (const auto& [tile, stream] : streams) {
+    if (!stream.leaf || !stream.waiting_since) continue;
+    const net::Time sending_at = io_.sending_at(cluster_.aggregators[*stream.leaf]);
+    if (sending_at >= *stream.waiting_since + kLeafPatience)
+      all_ended_at_ = std::max(*all_ended_at_, sending_at);
+  }
+}
+
 void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving& leaving) {
   const std::optional<net::Time> exit_at = leaving.deadline();
   if (parcels_.empty() && io_.now() >= hang_up_at_) hang_up();

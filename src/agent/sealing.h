@@ -31,6 +31,8 @@ class Sealing {
   Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
           KeepOnDisk keep_on_disk);
 
+  // Call it before a look sends anything.
+  void watch_links(const Streams& streams);
   void tend(std::span<Source> newcomers, Streams& streams, const Leaving& leaving);
   // Call it before any ring is released. It does nothing unless the plan `keeps_rows`.
   void keep_given_up_rows(std::span<Source> newcomers, Streams& streams);
