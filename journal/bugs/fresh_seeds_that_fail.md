@@ -7,10 +7,11 @@ A seed's run changes with the code, so these may not repeat.
 | Seeds | It says | Judged |
 |---|---|---|
 | `--rough` 562200353 and 21 more | A gap is falsely `out_of_reach` | The product: salvage took rows that a full ring dropped for freed ones. Since mended |
-| 562100449 | Steps came from nowhere | The product: segments were 1.5 s late, so a run without steps was saved as one step. No value is wrong |
+| 562100449 | Steps came from nowhere | The product: segments were 1.5 s late, so a run without steps was saved as one step. No value is wrong. The run now falls back for ended ranks only after 6 s, or when a gap is due |
 | `--segments` 55008187 | A run of 6.8 s is saved as 7.8 s | The product, after an aggregator's steady clock jumped by 4 s. One host was told the clock before that and one after. Since mended, by [the clock's error](../clock-error.md) |
 | `--segments` 57009034 | The run does not end | The product. [Since mended](root_falls_back_for_ever.md) |
-| `--rough` 562200531, `--segments` 71008282 | A gap is falsely `ring_full` | The product. In both, a root changed the schedule after a gap and died before it had saved a step of the new one. The rings seem to have freed time that its successor wanted |
+| `--rough` 562200531, `--segments` 71008282 | A gap is falsely `ring_full` | The product. In both, a root changed the schedule after a gap and died before it had saved a step of the new one. The rings had freed time that its successor wanted. [Since mended](unsaved_change_to_ticks_frees_steps.md) |
+| `--rough` 810000162 | A gap is falsely `out_of_reach` | The product: ticks after a gap were chosen while one ring was not heard, and that ring had freed later time with the gap. Since mended: the gap lasts until its time begins |
 | `--rough` 562204149 | The run is wrongly called interrupted | The product, with a deadline of 5 s. After all aggregators restarted, both agents held their rings back for 10 s, as they do when they doubt the run's clock, and the root gave up at that moment. The rows were kept for `close --out`. Since mended: such an agent says so, and the root waits |
 | `--rough` 562203855 and two more | The gap of an unseen death is too long | The checker, in the one that was traced: it missed a later death in the same gap. Corrected |
 | `--segments` 56000782 | The same | The checker: the gap is the run's last, and the 658 ms are those until another rank's death. Corrected |

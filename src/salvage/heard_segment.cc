@@ -48,13 +48,12 @@ LooseRing ring_of(const TileBuffer& tile, uint32_t place, uint32_t ranks) {
   ring.facts.rank = tile.ranks().first + place;
   ring.facts.ranks = ranks;
   ring.facts.opened_unix_ns = process.opened_unix_ns;
+  ring.facts.clock_error_ms = process.clock_error_ms;
   ring.facts.capacity_rows = process.ring_rows;
   ring.facts.patient = !tile.lives().may_drop();
   Unsaved& rows = ring.contents;
   rows.own_steps = process.end_of_rows();
-  if (process.opened_ns) {
-    rows.base_ns = *process.opened_ns;  // So the ring's own clock began at zero.
-  }
+  rows.base_ns = process.opened_ns;  // So the ring's own clock began at zero.
   for (uint64_t step = tile.released(); step < rows.own_steps; ++step) {
     const LoosePiece& piece = rows.pieces.emplace_back(piece_of(tile, place, step));
     rows.end_unix_ns = std::max(rows.end_unix_ns, piece.end_unix_ns);
@@ -134,6 +133,7 @@ void describe(const stored::Process& process, wire::Rows::Batch& batch) {
   batch.set_opened_unix_ns(process.life().incarnation());
   if (process.has_base_ns()) batch.set_opened_ns(process.base_ns());
   if (process.life().has_region()) batch.set_open_region(process.life().region());
+  batch.set_clock_error_ms(process.clock_error_ms());
   batch.set_table(process.table());
   wire::Observation& seen = *batch.mutable_observation();
   seen.set_group(process.life().group());

@@ -52,6 +52,7 @@ class Leaf final : public net::Io, public tree::Outbox {
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(1);
     batch.set_opened_unix_ns(1);
+    batch.set_clock_error_ms(70);
     batch.set_opened_ns(kStartNs - 100 * kTickNs);
     batch.set_first_step(plan_.released());
     batch.set_steps(kRows);
@@ -144,6 +145,7 @@ TEST(HeardSegment, GivesANewLeafTheRowsThatWereSentAndNoSignOfLife) {
     EXPECT_EQ(leaf.rows(), holder.rows());
     EXPECT_EQ(*leaf.rank().host, "n1");
     EXPECT_EQ(leaf.rank().opened_ns, holder.rank().opened_ns);
+    EXPECT_EQ(leaf.rank().clock_error_ms, 70);
     EXPECT_EQ(leaf.rank().state, wire::Rows::RUNNING);
     EXPECT_EQ(leaf.progress().silent(), 2);
     // It must not be taken for a sign that the stores have lost windows.
