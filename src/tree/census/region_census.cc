@@ -34,6 +34,7 @@ class RegionList {
     for (auto& listed : *census.mutable_regions()) by_name_[listed.region().name()] = &listed;
   }
 
+  // `more` must last until finish().
   void add(const wire::Census::Region& more) {
     const auto found = by_name_.find(more.region().name());
     if (found != by_name_.end()) {
@@ -44,7 +45,8 @@ class RegionList {
           std::max(listed.region().sampling_error_ms(), more.region().sampling_error_ms()));
       if (more.region().source() == kSeveralSources)
         listed.mutable_region()->set_source(more.region().source());
-      join_nesting(*listed.mutable_region(), more.region());
+      if (more.region().parent() != listed.region().parent() || more.region().at_top())
+        disputes_.emplace_back(listed.mutable_region(), &more.region());
       listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
       listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
@@ -55,8 +57,15 @@ class RegionList {
     }
   }
 
+  // Only now are all parents known. One host may have a region for a caller that another lacks.
+  void finish() && {
+    for (const auto& [listed, more] : disputes_) join_nesting(*listed, *more);
+    keep_largest();
+  }
+
+ private:
   // Those that stay keep their order.
-  void keep_largest() && {
+  void keep_largest() {
     if (census_.regions_size() <= kMostListed) return;
     std::vector<int> places(census_.regions_size());
     std::iota(places.begin(), places.end(), 0);
@@ -69,7 +78,6 @@ class RegionList {
     census_.set_more_regions(true);
   }
 
- private:
   void join_nesting(format::Region& listed, const format::Region& more) const {
     const auto parent_of = [&](const std::string& name) {
       const auto found = by_name_.find(name);
@@ -83,6 +91,7 @@ class RegionList {
 
   wire::Census& census_;
   std::unordered_map<std::string_view, wire::Census::Region*> by_name_;
+  std::vector<std::pair<format::Region*, const format::Region*>> disputes_;
 };
 
 void add_rank(wire::Census::Region& region, double ns, const wire::Observation& seen, int place) {
@@ -125,13 +134,13 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
   }
   RegionList list(census);
   for (const wire::Census::Region& region : in_order) list.add(region);
-  std::move(list).keep_largest();
+  std::move(list).finish();
 }
 
 void join_regions(wire::Census& into, const wire::Census& higher) {
   RegionList list(into);
   for (const wire::Census::Region& region : higher.regions()) list.add(region);
-  std::move(list).keep_largest();
+  std::move(list).finish();
   if (higher.more_regions()) into.set_more_regions(true);
 }
 
