@@ -340,7 +340,10 @@ bool may_be_misplaced(const Replay& replay, const Claim& claim, size_t column,
   if (error_ns == 0) return false;
   const Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
   const double excess_ns = excess_of(read(replay, claim, inside, few));
-  const double steps = sum(mapped(planes, &Reading::steps));
+  // Each of those planes stands for the ticks that were averaged into it.
+  const double steps =
+      std::min<double>(sum(mapped(planes, &Reading::steps)) * (2.0 * replay.blurred_reach() + 1),
+                       replay.series.saved_steps);
   const auto ranks = static_cast<double>(std::min(claim.ranks.size(), claim.peers.size()));
   if (excess_ns * steps > error_ns * std::sqrt(steps / replay.series.saved_steps / ranks))
     return false;
@@ -353,6 +356,24 @@ bool may_be_misplaced(const Replay& replay, const Claim& claim, size_t column,
   return excess_ns < 2 * elsewhere_ns;
 }
 
+// The sampled function inside the claim's that has most of its excess, if the samples bear that
+// out. The fit misses one in which the peers differ much among themselves.
+Where sure_function_inside(const Replay& replay, const Claim& claim, const Readings& planes) {
+  if (!claim.column || claim.ranks.empty() ||
+      !replay.trace.regions()[*claim.column].is_sampled_work())
+    return {};
+  const Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
+  const std::vector<size_t> inside = columns_in(replay.trace, claim.column);
+  const auto excess_ns = mapped(inside, [&](size_t of) {
+    return excess_of(read(replay, claim, {&of, 1}, few));
+  });
+  const auto most = std::ranges::max_element(excess_ns);
+  const size_t column = inside[most - excess_ns.begin()];
+  const bool is_sure =
+      2 * *most > sum(excess_ns) && *most > 0 && !may_be_misplaced(replay, claim, column, planes);
+  return is_sure ? Where(column) : Where();
+}
+
 // A name that the samples do not bear out gives way to that of the function around it.
 void check_sampled_names(const Replay& replay, const Readings& planes, Claim& claim,
                          Finding& finding) {
@@ -362,6 +383,11 @@ void check_sampled_names(const Replay& replay, const Readings& planes, Claim& cl
   while (is_unsure(finding.column))
     claim.column = finding.column = replay.trace.parent_of(*finding.column);
   if (is_unsure(finding.top_column)) finding.top_column.reset();
+  if (const Where inner = sure_function_inside(replay, claim, planes);
+      inner && inner != claim.column) {
+    claim.column = finding.column = inner;
+    finding.top_column.reset();
+  }
   std::erase_if(finding.other_columns, is_unsure);
 }
 
