@@ -37,6 +37,16 @@ std::string lead_text(const Whereabouts& finished, const std::vector<Whereabouts
                      all_died ? "died" : "other ended");
 }
 
+bool is_among(const Tail::Part& part, const Whereabouts& some) {
+  return !overlap(some.ranks, std::vector<RankRange>{{part.rank, 1}}).empty();
+}
+
+int64_t most_unlisted_ns(const Tail& tail) {
+  int64_t ns = tail.sum_ns;
+  for (const Tail::Part& part : tail.longest) ns -= part.ns;
+  return tail.longest.empty() ? ns : std::min(ns, tail.longest.back().ns);
+}
+
 std::string clause(const Whereabouts& some, bool is_replayed, std::span<const Tail> tails) {
   const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
   const std::string ranks = ranks_text(some.ranks, some.count);
@@ -91,8 +101,7 @@ Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails) {
   if (!some.broke_off() || some.wait || some.longest_ms >= kNotableMs) return some;
   for (const Tail& tail : tails) {
     const auto own = filtered(tail.longest, [&](const Tail::Part& part) {
-      return part.ns >= kNotableMs * 1'000'000 &&
-             !overlap(some.ranks, std::vector<RankRange>{{part.rank, 1}}).empty();
+      return part.ns >= kNotableMs * 1'000'000 && is_among(part, some);
     });
     if (!tail.wait || own.empty() || own.size() != some.count) continue;
     some.region = tail.region;
@@ -102,6 +111,21 @@ Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails) {
     break;
   }
   return some;
+}
+
+std::optional<int64_t> most_work_ns(const Whereabouts& some, std::span<const Tail> tails) {
+  if (!some.broke_off() || some.longest_ms >= kNotableMs) return {};
+  bool has_waited = false;
+  int64_t work_ns = 0;
+  for (const Tail& tail : tails) {
+    const auto own = std::ranges::find_if(
+        tail.longest, [&](const Tail::Part& part) { return is_among(part, some); });
+    const bool is_listed = own != tail.longest.end();
+    has_waited |= tail.wait && is_listed && own->ns >= kNotableMs * 1'000'000;
+    if (tail.wait) continue;
+    work_ns += is_listed ? own->ns : most_unlisted_ns(tail);
+  }
+  return has_waited ? std::optional(work_ns) : std::nullopt;
 }
 
 std::string places_text(std::vector<Whereabouts> all, bool is_replayed,

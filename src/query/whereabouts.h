@@ -34,6 +34,9 @@ std::string whereabouts_text(const Trace& trace);
 // A blocked call often returns as its job is torn down. This is the long wait that all of `some`
 // had left just before they died, or else `some` itself.
 Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails);
+// A tail lists only a few ranks, so that fails for more. If one of them has waited for long, this
+// is the most that any of them can have worked after its last step.
+std::optional<int64_t> most_work_ns(const Whereabouts& some, std::span<const Tail> tails);
 // False if all are running, in no region, and have only just been seen to move.
 bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);

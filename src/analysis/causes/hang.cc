@@ -274,7 +274,10 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
         group ? count_of(overlap(some.ranks, trace.groups()[*group].ranks)) : some.count;
     const Whereabouts stay = query::last_long_stay(some, trace.endings().tails);
     const double waited_ns = stay.wait && !has_ended(some) ? stay.shortest_ms * kNsPerMs : 0;
-    const double share_ns = std::max(ns - waited_ns, 0.0) * count / ranks;
+    const std::optional<int64_t> most_ns =
+        has_ended(some) ? std::nullopt : query::most_work_ns(some, trace.endings().tails);
+    const double share_ns =
+        std::clamp<double>(ns - waited_ns, 0, most_ns.value_or(INT64_MAX)) * count / ranks;
     (some.state == State::kFinished ? account.finished_ns
      : has_ended(some)              ? account.dead_ns
      : some.region.empty()          ? account.untimed_ns
