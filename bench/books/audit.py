@@ -4,7 +4,8 @@
     audit.py build/laggard --seed 1 --runs 100
 
 Each rank's work and waiting must be within 2% of its time, each function within its stated error, and no finding may
-name a function in which its ranks were not slower. Each job needs a core for each rank.
+name a function in which its ranks were not slower. Undecided time counts as neither, so it uses that 2% up. Its share
+is given too. Each job needs a core for each rank.
 """
 
 import argparse
@@ -44,11 +45,14 @@ def function_of(region: str) -> str:
     return region.split(" ")[0]
 
 
+def of_kind(kind: str, traced: Seconds, regions: list[dict[str, Any]]) -> float:
+    return sum(traced[region["name"]] for region in regions if region["kind"] == kind)
+
+
 def faults_of_rank(rank: int, books: Seconds, traced: Seconds, regions: list[dict[str, Any]]) -> list[str]:
     whole = sum(books.values())
-    waits = sum(traced[region["name"]] for region in regions if region["kind"] == "wait")
-    pairs = [("waiting", waits, books["waited"], MOST_ERROR * whole),
-             ("work", sum(traced.values()) - waits, whole - books["waited"], MOST_ERROR * whole)]
+    pairs = [("waiting", of_kind("wait", traced, regions), books["waited"], MOST_ERROR * whole),
+             ("work", of_kind("work", traced, regions), whole - books["waited"], MOST_ERROR * whole)]
     for function in seeded_programs.FUNCTIONS:
         own = [region for region in regions if function_of(region["name"]) == function]
         # One that has no region lies in its caller's or with the rest, whose errors must cover it.
@@ -72,8 +76,8 @@ def faults_of_findings(findings: list[dict[str, Any]], books: list[Seconds]) -> 
     return faults
 
 
-def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tuple[list[str], float, float]:
-    """The faults, the worst error of any rank's waiting, and the most of its time that is in no right function."""
+def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tuple[list[str], float, float, float]:
+    """The faults, and three shares of the worst rank's time: its waiting's error, in no right function, undecided."""
     program = seeded_programs.make(seed, args.ranks, args.longest)
     mpi = args.mpi or list(LAUNCHERS)[seed % 2]
     build = args.laggard.parent
@@ -97,15 +101,15 @@ def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tupl
             traced[rank][line["region"]] += ns / 1e9 * ((line["first_step"], line["steps"]) in windows)
     regions = read("info")[0]["regions"]
     faults = faults_of_findings(read("report")[0]["findings"], books)
-    waiting = misplaced = 0.0
+    waiting = misplaced = undecided = 0.0
     for rank, (own, came) in enumerate(zip(books, traced)):
         faults += faults_of_rank(rank, own, came, regions)
-        waits = sum(came[region["name"]] for region in regions if region["kind"] == "wait")
-        waiting = max(waiting, abs(waits - own["waited"]) / sum(own.values()))
+        waiting = max(waiting, abs(of_kind("wait", came, regions) - own["waited"]) / sum(own.values()))
+        undecided = max(undecided, of_kind("undecided", came, regions) / sum(own.values()))
         lacking = (own[function] - sum(seconds for name, seconds in came.items() if function_of(name) == function)
                    for function in seeded_programs.FUNCTIONS)
         misplaced = max(misplaced, sum(max(seconds, 0) for seconds in lacking) / sum(own.values()))
-    return faults, waiting, misplaced
+    return faults, waiting, misplaced, undecided
 
 
 def main() -> int:
@@ -131,11 +135,11 @@ def main() -> int:
             folder = (args.keep or Path(scratch)) / str(seed)
             folder.mkdir(parents=True)
             try:
-                faults, waiting, misplaced = audit(seed, args, folder, own_cores)
+                faults, waiting, misplaced, undecided = audit(seed, args, folder, own_cores)
             finally:
                 free_cores.put(own_cores)
-        print(f"seed {seed}: waiting is off by {waiting:.1%}, and {misplaced:.1%} is misplaced.", *faults, sep="\n    ",
-              flush=True)
+        print(f"seed {seed}: waiting is off by {waiting:.1%}, {misplaced:.1%} is misplaced, and {undecided:.1%} is "
+              "undecided.", *faults, sep="\n    ", flush=True)
         return not faults
 
     with ThreadPoolExecutor(jobs) as pool:

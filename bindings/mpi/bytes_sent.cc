@@ -25,7 +25,7 @@ LAGGARD_NEXT_SYMBOL(type_size, "PMPI_Type_size_x");
 LAGGARD_NEXT_SYMBOL(fortran_type_size, "pmpi_type_size_x_");
 
 constinit int count = LAGGARD_OFF;
-constinit std::atomic<int64_t> unbooked_bytes = 0;
+constinit paths::UncountedBytes* others_bytes = nullptr;
 
 // A request that finds no slot in one table goes to the next, which is four times as large. The
 // first nearly always holds ten thousand, and the last more than MPI has memory for.
@@ -83,10 +83,10 @@ int64_t bytes_of(const Message& message) {
 void add(int64_t bytes) {
   if (laggard_live_piece() == nullptr) return;  // Recording has not begun.
   if (laggard_rank() < 0) {                     // Or not on this thread.
-    if (bytes != 0) unbooked_bytes += bytes;
+    if (bytes != 0) others_bytes->add(bytes);
     return;
   }
-  if (unbooked_bytes.load(std::memory_order_relaxed) != 0) bytes += unbooked_bytes.exchange(0);
+  if (others_bytes->bytes() != 0) bytes += others_bytes->take();
   if (bytes != 0) laggard_count_add(count, bytes);
 }
 
@@ -105,7 +105,8 @@ void remember(uint32_t request, int64_t bytes) {
 
 }  // namespace
 
-void start_counting_bytes() {
+void start_counting_bytes(paths::UncountedBytes& others) {
+  others_bytes = &others;
   count = laggard_tools_count(kBytesSent);
   counts_bytes = count >= 0;
 }

@@ -33,16 +33,16 @@ struct Message {
 // Set from start_counting_bytes() until MPI ends.
 extern constinit std::atomic<bool> counts_bytes;
 
-// On the recording thread.
-void start_counting_bytes();
+// On the recording thread. Other threads leave their bytes in `others`.
+void start_counting_bytes(paths::UncountedBytes& others);
 
 // Call these only after MPI has accepted the call.
 void count_sending(const Message& message);
 void note_persistent_send(const Message& message, uint32_t request);
 // Before a request is freed, since the next may have its handle.
 void forget_request(uint32_t request);
-// Other threads' bytes wait for this. The recording thread calls it in each MPI call, at the end of
-// each step and at the finish.
+// Other threads' bytes wait for this, or else for the agent. The recording thread calls it in each
+// MPI call, at the end of each step and at the finish.
 void book_bytes();
 
 struct PersistentSend;

@@ -31,7 +31,7 @@ void FileRequests::add(uint32_t handle) {
   }
 }
 
-bool FileRequests::are_all_of(const Requests& requests) {
+FileRequests::Share FileRequests::find_among(const Requests& requests) {
   bool has_others = false;
   for (; in_call_ != nullptr; in_call_ = in_call_->next_in_call) in_call_->place = -1;
   for (int place = 0; place < requests.count; ++place) {
@@ -43,7 +43,7 @@ bool FileRequests::are_all_of(const Requests& requests) {
     *slot = {handle, place, in_call_};
     in_call_ = slot;
   }
-  return in_call_ != nullptr && !has_others;
+  return in_call_ == nullptr ? Share::kNone : has_others ? Share::kSome : Share::kAll;
 }
 
 void FileRequests::forget_completed(const Requests& requests) {

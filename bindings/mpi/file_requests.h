@@ -21,9 +21,10 @@ class FileRequests {
   void set_null(uint32_t handle) { null_ = handle; }
   void add(uint32_t handle);
 
-  // Call these around a call that may complete or free the requests. The first says whether there
-  // are some of these among them, and no others.
-  bool are_all_of(const Requests& requests);
+  // How many of a call's requests are for I/O.
+  enum class Share : uint8_t { kNone, kSome, kAll };
+  // Call these around a call that may complete or free the requests.
+  Share find_among(const Requests& requests);
   void forget_completed(const Requests& requests);
 
  private:

@@ -48,6 +48,7 @@ LAGGARD_TIMES MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
 }
 
 LAGGARD_TIMES int16_t MeterTable::shared_meter(paths::Activity activity) {
+  activity = std::min(activity, paths::Activity::kCall);
   int16_t& meter = shared_meters_[static_cast<int>(activity)];
   if (meter == kNoMeter) meter = add_meter({.activity = activity});
   return meter;
@@ -57,7 +58,8 @@ LAGGARD_TIMES bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now)
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
   bid.epoch = epoch;
-  return bid.ticks >= price_ticks_;
+  // In the meter that small calls share, undecided time would pass for waiting.
+  return bid.ticks >= price_ticks_ || bid.purpose.activity == paths::Activity::kUndecidedCall;
 }
 
 LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t now) {
@@ -70,7 +72,7 @@ LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t
 LAGGARD_TIMES int16_t MeterTable::award(paths::Purpose purpose) {
   warm_up_naming();
   if (has_room()) return add_meter(purpose);
-  if (purpose.activity != paths::Activity::kCall) return kNoMeter;
+  if (!purpose.is_call()) return kNoMeter;
   purpose.after = paths::kNoSite;
   for (uint32_t meter = first_reserved(); meter < used_; ++meter) {
     if (file_.meters[meter].purpose == purpose) return static_cast<int16_t>(meter);
@@ -83,7 +85,7 @@ LAGGARD_TIMES int16_t MeterTable::award(paths::Purpose purpose) {
   file_.meters[meter].purpose = purpose;
   file_.meters[meter].shortest_ticks.store(INT64_MAX, std::memory_order_relaxed);
 
-  const int region = own_file_.try_region(meter, purpose.activity == paths::Activity::kCall);
+  const int region = own_file_.try_region(meter, purpose.is_call());
   if (region < 0) return kNoMeter;
   regions_[meter] = static_cast<int16_t>(region);
   file_.meters_used.store(++used_, std::memory_order_release);

@@ -91,9 +91,7 @@ class MeterTable {
   // row, so this puts their bids on few lines and one page.
   static uint32_t home_of(paths::Purpose purpose) {
     if (purpose.after == paths::kNoSite) return hash_of(purpose);
-    const uint32_t place = purpose.activity != paths::Activity::kCall ? 0
-                           : purpose.is_call_on_one_path()            ? 1
-                                                                      : 2;
+    const uint32_t place = !purpose.is_call() ? 0 : purpose.is_call_on_one_path() ? 1 : 2;
     return kBidsOfSite * purpose.after + place;
   }
 

@@ -5,13 +5,22 @@
 #include <cstddef>
 #include <optional>
 
+#include "laggard/tool.h"
 #include "paths/layout.h"
 #include "recorder/library/clock.h"
+#include "recorder/library/layout.h"
 
 namespace laggard::mpi {
 
 // Memory with every page in place, which stays so after a fork. Null if there is none.
 void* map_unnamed(size_t bytes);
+
+// The region that gets the recording thread's time now, or kMaxRowValues before set-up.
+inline uint16_t innermost_in_ring() {
+  const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_live_piece());
+  return piece != nullptr ? piece->stack[piece->depth % std::size(piece->stack)].region
+                          : kMaxRowValues;
+}
 
 class OwnPathFile {
  public:

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "address.h"
 #include "bytes_sent.h"
 #include "choice.h"
 #include "laggard/tool.h"
@@ -48,7 +49,9 @@ constinit std::atomic<bool> is_launched = false;
 constinit std::atomic<int> open_sessions = 0;
 constinit bool owns_recorder = false;
 constinit bool yields_recorder = false;  // It took the program for one without Laggard calls.
-constinit bool has_last_callback = false;
+constinit Word self_with_callback = 0;   // MPI_COMM_SELF, once it has our last callback.
+constinit std::atomic<bool> has_own_callbacks = false;  // The program has attributes there too.
+constinit bool has_tool = false;
 constinit const paths::Registers* finalizes_from = nullptr;  // While callbacks are timed.
 constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
@@ -112,23 +115,23 @@ bool has_tool_before_finalize() {
 }
 
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the latest first, and libraries do
-// their last work there. Ours is the earliest. Another tool's report, which would come before, is
-// left out.
-bool finish_in_last_callback(Word self) {
-  if (self == 0 || !create_key.is_found() || !set_attribute.is_found() || !free_key.is_found() ||
-      has_tool_before_finalize()) {
+// their last work there.
+template <void (*kCallback)()>
+bool call_back_in_finalize(Word self) {
+  if (self == 0 || !create_key.is_found() || !set_attribute.is_found() || !free_key.is_found())
     return false;
-  }
   const auto on_copy =
       +[](Word, int, void*, void*, void*, int* is_copied) { return *is_copied = 0; };
   const auto on_delete = +[](Word, int, void*, void*) {
-    if (finalizes_from != nullptr) finish(*finalizes_from);
+    if (finalizes_from != nullptr) kCallback();
     return 0;
   };
   int key = 0;
   return create_key(on_copy, on_delete, &key, nullptr) == 0 &&
          set_attribute(self, key, nullptr) == 0 && free_key(&key) == 0;
 }
+
+void finish_after_callbacks() { finish(*finalizes_from); }
 
 // False if the user named something else.
 bool choose_step_call(const char* choice) {
@@ -235,7 +238,8 @@ void start_timing(const char* folder) {
   path_file = &own_file;
   // It tells a heavy halo from a bad link. It is off because it adds just over 5% to a trace in
   // ticks. Turn it on if some ranks' transfers are slow. See journal/bytes-sent.md.
-  if (strcasecmp(variable("LAGGARD_MPI_BYTES", "no"), "yes") == 0) start_counting_bytes();
+  if (strcasecmp(variable("LAGGARD_MPI_BYTES", "no"), "yes") == 0)
+    start_counting_bytes(own_file.contents().others_bytes);
   laggard_before_steps(before_step);
   // It also puts off an exit's finish.
   if (owns_recorder || counts_bytes) laggard_before_finish(before_finish);
@@ -287,8 +291,10 @@ void start(Model model) {
   owns_recorder = !is_guest && start_recorder(model, unasked);
   yields_recorder = owns_recorder && unasked && !links_this_library;
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
-  if (timer != nullptr && model == Model::kWorld)
-    has_last_callback = finish_in_last_callback(self_beside(world()));
+  if (timer == nullptr || model != Model::kWorld) return;
+  has_tool = has_tool_before_finalize();
+  if (const Word self = self_beside(world()); call_back_in_finalize<finish_after_callbacks>(self))
+    self_with_callback = self;
 }
 
 // As it would have been, had the module come before MPI's start.
@@ -307,10 +313,29 @@ void on_late_object(const LoadedObject& object) {
   }
 }
 
+// Another tool's report is no part of the run, unless the program's callbacks come after it.
 bool put_off_finish(const paths::Registers& caller) {
-  if (timer == nullptr || !has_last_callback || open_sessions > 0) return false;
+  if (timer == nullptr || self_with_callback == 0 || open_sessions > 0) return false;
+  if (has_tool && !has_own_callbacks) return false;
   if (finalizes_from == nullptr) finalizes_from = &caller;  // Fortran's call comes before C's.
   return true;
+}
+
+// The tool computes and writes there, and also waits for other ranks.
+bool begin_tools_report(const paths::Registers& caller) {
+  if (!has_tool || !call_back_in_finalize<give_up_call>(self_with_callback)) return false;
+  begin_call({paths::kFinalizeCall, CallKind::kOther, caller, 0, paths::Activity::kUndecidedCall});
+  return true;
+}
+
+// Only Open MPI's handles differ in Fortran.
+void note_attribute(Word communicator, Language language) {
+  constexpr uint32_t kOpenMpisFortranSelf = 1;
+  const auto self = static_cast<uint32_t>(self_with_callback);
+  const uint32_t handle = language == Language::kC ? static_cast<uint32_t>(communicator)
+                                                   : *pointer_at<const uint32_t>(communicator);
+  if (handle == self || (language == Language::kFortran && handle == kOpenMpisFortranSelf))
+    has_own_callbacks = true;
 }
 
 void finish(const paths::Registers& caller) {

@@ -35,6 +35,11 @@ void leave_finalize();
 // Before finish(): whether that will be called from within the call, once the program's callbacks
 // there have run. Their own calls count meanwhile.
 bool put_off_finish(const paths::Registers& caller);
+// After that: whether another tool's report comes first. It is then timed as an undecided call, up
+// to the first callback.
+bool begin_tools_report(const paths::Registers& caller);
+// The program is about to give that communicator an attribute, which may have a callback.
+void note_attribute(Word communicator, Language language);
 // For each that dlopen brings.
 void on_late_object(const LoadedObject& object);
 // After MPI_Session_finalize.

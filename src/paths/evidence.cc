@@ -37,11 +37,6 @@ double sum_of(const ByName& values) {
   return sum;
 }
 
-double value_of(const ByName& values, Name* name) {
-  const auto found = values.find(name);
-  return found == values.end() ? 0 : found->second;
-}
-
 void add_to(ByName& sum, const ByName& more, double weight) {
   for (const auto& [name, value] : more) sum[name] += weight * value;
 }
@@ -55,7 +50,7 @@ ByName normalised(ByName values) {
 
 ByName of_nature(ByName values, std::initializer_list<Nature> natures) {
   for (auto& [name, value] : values)
-    value *= name != nullptr && std::ranges::count(natures, name->region.nature) > 0 ? 1 : 0;
+    value *= name != nullptr && std::ranges::count(natures, name->nature()) > 0 ? 1 : 0;
   return values;
 }
 

@@ -15,6 +15,11 @@ inline ByName all_in(Name* name, double value = 1) {
   return values;
 }
 
+inline double value_of(const ByName& values, Name* name) {
+  const auto found = values.find(name);
+  return found == values.end() ? 0 : found->second;
+}
+
 // Visits that differ by less than this share are alike.
 inline constexpr double kAlike = 0.05;
 // Fewer samples than this name nothing.

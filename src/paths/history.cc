@@ -22,17 +22,29 @@ void insert(Earlier earlier, std::vector<Earlier>& all) {
   all.insert(place, std::move(earlier));
 }
 
-// Shares as they lie in memory, with regions for names. A note has hundreds, at every look.
+// Items as they lie in memory. A note has hundreds, at every look.
+template <typename Item>
+Json as_binary(const std::vector<Item>& items) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(items.data());
+  return Json::binary({bytes, bytes + items.size() * sizeof(Item)});
+}
+
+template <typename Item>
+std::vector<Item> from_binary(const Json& binary) {
+  std::vector<Item> items(binary.get_binary().size() / sizeof(Item));
+  if (items.empty()) throw std::out_of_range("an empty list");
+  std::memcpy(items.data(), binary.get_binary().data(), items.size() * sizeof(Item));
+  return items;
+}
+
+// With regions for names.
 Json saved(Split split, const Naming& naming) {
   for (Share& share : split) share.name = (*naming.region_of_name)[share.name];
-  const auto* bytes = reinterpret_cast<const uint8_t*>(split.data());
-  return Json::binary({bytes, bytes + split.size() * sizeof(Share)});
+  return as_binary(split);
 }
 
 SharedSplit loaded(const Json& shares, Names& names) {
-  Split split(shares.get_binary().size() / sizeof(Share));
-  if (split.empty()) throw std::out_of_range("an empty split");
-  std::memcpy(split.data(), shares.get_binary().data(), split.size() * sizeof(Share));
+  Split split = from_binary<Share>(shares);
   for (Share& share : split) share.name = names.id_of(names.region_numbered(share.name));
   return std::make_shared<Split>(std::move(split));
 }
@@ -44,9 +56,17 @@ History::History(std::filesystem::path note, Names& names) : note_(std::move(not
     const Json all = Json::from_cbor(read_note(note_));
     inherited_ = {all.at(0), all.at(1), all.at(2)};
     for (const Json& old : all.at(3)) {
-      insert({old.at(0), old.at(1), old.at(2), old.at(3), loaded(old.at(4), names), old.at(5),
-              std::make_shared<std::vector<uint8_t>>(old.at(6).get_binary())},
-             settled_);
+      Earlier earlier{old.at(0),
+                      old.at(1),
+                      old.at(2),
+                      old.at(3),
+                      loaded(old.at(4), names),
+                      old.at(5),
+                      std::make_shared<std::vector<uint8_t>>(old.at(6).get_binary())};
+      if (old.size() > 7)
+        earlier.parts =
+            std::make_shared<std::vector<Earlier::Part>>(from_binary<Earlier::Part>(old.at(7)));
+      insert(std::move(earlier), settled_);
     }
     for (const Json& meter : all.at(4)) {
       const SharedSplit split = loaded(meter.at(3), names);
@@ -101,9 +121,11 @@ void History::save(const Naming& naming, const Progress& progress, bool is_last)
   if (!is_last && progress.looked_ns - saved_ns_ < entries * kRestOfEntryNs) return;
   saved_ns_ = progress.looked_ns;
   Json earlier = Json::array();
-  for (const auto& [meter, begin_ns, end_ns, kind, split, slot_ns, slots] : *naming.earlier) {
+  for (const auto& [meter, begin_ns, end_ns, kind, split, slot_ns, slots, parts] :
+       *naming.earlier) {
     earlier.push_back({meter, begin_ns, end_ns, kind, saved(*split, naming), slot_ns,
                        Json::binary(slots ? *slots : std::vector<uint8_t>{})});
+    if (parts) earlier.back().push_back(as_binary(*parts));
   }
   Json meters = Json::array();
   for (const auto& [ns, visits, visit_ns, split] : progress.meters)

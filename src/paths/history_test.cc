@@ -45,6 +45,27 @@ TEST_F(HistoryTest, ALaterAgentKeepsTheNamesOfTheTimeBeforeIt) {
   EXPECT_EQ(later.inherited().meters.at(0).visits, 5);
 }
 
+TEST_F(HistoryTest, ALaterAgentKeepsTheUndecidedPartsOfAVisit) {
+  using Part = Naming::Earlier::Part;
+  Names names;
+  Name& pauses = *names.intern({undecided("pauses")});
+  names.offer(pauses, 1);
+  History history(note_, names);
+  Naming::Earlier visit{0, 10, 90, Kind::kVisit,
+                        std::make_shared<Split>(1, Share{names.id_of(pauses), 1})};
+  visit.parts = std::make_shared<std::vector<Part>>(std::vector<Part>{{10, 20}, {70, 90}});
+  Naming naming{.regions = nullptr, .earlier = history.with({visit})};
+  names.describe(naming);
+  history.save(naming, {.looked_ns = 1'000'000'000}, false);
+
+  Names later_names;
+  later_names.inherit(*naming.regions);
+  const Naming::Earlier kept = History(note_, later_names).with({})->at(0);
+  EXPECT_TRUE(later_names.with_id(kept.split->front().name).region.is_undecided());
+  ASSERT_NE(kept.parts, nullptr);
+  EXPECT_EQ(kept.parts->at(1).begin_ns, 70);
+}
+
 TEST_F(HistoryTest, ADamagedNoteIsNone) {
   write_note(note_, "damaged");
   Names names;

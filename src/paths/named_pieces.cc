@@ -27,7 +27,8 @@ class PieceNamer {
 
     const std::vector<int64_t> still = still_values(piece, meter, still_from_ns, piece.end_ns);
     const auto whole = std::ranges::find(still, piece.still_ns);
-    if (whole == still.end()) return cut_into_ticks(piece, meter, named);
+    if (whole == still.end() || std::reduce(still.begin(), still.end()) != piece.still_ns)
+      return cut_into_ticks(piece, meter, named);
     piece.still_region = static_cast<uint16_t>(whole - still.begin());
     piece.ns[piece.still_region] += piece.still_ns;
     named.push_back(std::move(piece));

@@ -6,13 +6,16 @@
 #include <numeric>
 #include <utility>
 
+#include "model/error.h"
 #include "model/packed_regions.h"
 #include "paths/core_rounds.h"
 #include "paths/gpu_use.h"
 #include "paths/layout.h"
+#include "paths/mapped_path_file.h"
 #include "paths/named_pieces.h"
 #include "paths/namer.h"
 #include "paths/note.h"
+#include "paths/others_bytes.h"
 #include "paths/translator.h"
 #include "recorder/library/clock.h"
 
@@ -24,6 +27,8 @@ namespace fs = std::filesystem;
 // Names must never cost a window: rows wait for them no longer than kSettlingNs, and fill no more
 // than this share of the ring.
 constexpr uint64_t kShareOfRing = 4;
+// So long before its end, a process surely lived.
+constexpr int64_t kLastMomentNs = 10'000;
 
 // A process makes its path file before it knows its launch, in the folder of the job's first. That
 // of a later launch lies inside it. The process goes on writing its maps under the old name.
@@ -57,6 +62,7 @@ class NamedRing final : public Ring {
       take_turns_on_cores();
       learn_names(status);
       hold_back(status);
+      claim_bytes(status);
       named_->unix_ahead_ns = status.unix_ahead_ns;
       status.regions = named_->sent_regions;
       status.has_final_names = named_->good_through_ns == INT64_MAX;
@@ -146,6 +152,8 @@ class NamedRing final : public Ring {
     Schedule schedule{};
     std::map<uint64_t, int64_t> ends_ns{};  // Of the rows before these steps, which have been read.
     int64_t released_ns = 0;
+    std::optional<OthersBytes> others_bytes{};
+    bool has_sought_bytes = false;
   };
 
   void look_for_meters(RingStatus& status) {
@@ -195,6 +203,25 @@ class NamedRing final : public Ring {
     if (named.translator.regions().size() != sent) {
       write_note(with_suffix(exchange.path_file, kRegionsSuffix), named.sent_regions);
     }
+  }
+
+  void claim_bytes(const RingStatus& status) {
+    Named& named = *named_;
+    if (!named.translator.counts_bytes()) return;
+    if (!std::exchange(named.has_sought_bytes, true)) {
+      try {
+        const std::shared_ptr<PathFile> file = map_path_file(named.exchange->path_file);
+        named.others_bytes.emplace(std::shared_ptr<UncountedBytes>(file, &file->others_bytes));
+        named.translator.count_others_bytes(
+            std::bind_front(&OthersBytes::between, &*named.others_bytes));
+      } catch (const Error&) {  // The namer says so. The bytes then wait for the process.
+        return;
+      }
+    }
+    if (!named.others_bytes) return;
+    const int64_t age_ns = status.ending ? status.ending->lived_ns - kLastMomentNs : status.age_ns;
+    named.others_bytes->claim(status.opened_unix_ns + age_ns - status.unix_ahead_ns,
+                              status.ending.has_value());
   }
 
   // `ns` is all of the process's time up to that moment, from some earlier one.

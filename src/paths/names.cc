@@ -63,11 +63,23 @@ Name* Names::part_of(Name& function, Nature nature) {
       {.region = {.name = function.region.name + mark, .nature = nature}, .made_by = &function});
 }
 
+Name* Names::within(Region region, Name& function) {
+  region.name += kInCaller + function.region.name;
+  return intern({.region = std::move(region), .made_by = &function});
+}
+
+Name* Names::rest_in(Name& function) {
+  Name* rest = within(undecided("rest"), function);
+  rest->is_rest = true;
+  return rest;
+}
+
 Name* Names::wait_in_phase(Name& wait, Name& phase) {
-  Name* part = intern({.region = {.name = wait.region.name + kInCaller + phase.region.name,
-                                  .kind = RegionKind::kWait,
-                                  .source = wait.region.source},
-                       .made_by = &phase});
+  Name* part = within({.name = wait.region.name,
+                       .kind = RegionKind::kWait,
+                       .source = wait.region.source,
+                       .nature = wait.region.nature},
+                      phase);
   if (part != &wait) part->undivided = &wait;  // A name that is too long is cut.
   return part;
 }
@@ -238,7 +250,9 @@ uint16_t Names::number_of(const Name& name) {
   const Name* caller =
       name.region.kind == RegionKind::kWork && !is_gpus ? enclosing_region(name) : nullptr;
   if (caller != nullptr) return caller->number.value_or(0);
-  Name& rest = is_gpus ? *gpu_part_of(nullptr) : *intern({other_region(name.region.kind)});
+  Name& rest = is_gpus                      ? *gpu_part_of(nullptr)
+               : name.region.is_undecided() ? *intern({undecided_region(kOtherUndecided)})
+                                            : *intern({other_region(name.region.kind)});
   admit(rest);
   return rest.number.value_or(0);
 }

@@ -38,6 +38,10 @@ struct Name {
   double error_ns = 0;           // The largest of any process's total in it.
   double earlier_error_ns = 0;   // The same under earlier agents.
   std::optional<uint32_t> id{};  // By which splits know it.
+  bool is_rest = false;          // It is undecided time for which a function was blocked.
+
+  // What samples take it for.
+  Nature nature() const { return is_rest ? Nature::kOffProcessor : region.nature; }
 };
 
 inline Name* whole_of(Name* name) {
@@ -50,6 +54,10 @@ class Names {
   Name* intern(Name name);
   // The time that a function spent off the processor, or its threads idle.
   Name* part_of(Name& function, Nature nature);
+  // That wait or undecided time, as far as it lay in the function.
+  Name* within(Region region, Name& function);
+  // The time for which a function was blocked between two polls, in a call that awaits an event.
+  Name* rest_in(Name& function);
   // That part of a routine's wait which belongs to one phase.
   Name* wait_in_phase(Name& wait, Name& phase);
   // Gives the wait of all phases that parent, unless more time speaks for another. Null undoes it.

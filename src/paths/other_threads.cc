@@ -69,15 +69,19 @@ void OtherThreads::note_peek(bool none_worked) {
 }
 
 // A sample lies in a wait with the chance of its slot's share of waiting, and counts for that.
-void OtherThreads::note_sample(const Slot& slot, bool was_idle) {
+void OtherThreads::IdleSamples::note(const Slot& slot, bool was_idle) {
   const double share = slot.others_waited_ns / (slot.ns + 1);
   const double kept = 1 - share / kSamplesKept;
-  idle_samples_ = kept * idle_samples_ + (was_idle ? share : 0);
-  idle_samples_due_ = kept * idle_samples_due_ + share * share;
+  came = kept * came + (was_idle ? share : 0);
+  due = kept * due + share * share;
 }
 
-bool OtherThreads::spins() const {
-  return idle_samples_ >= std::max(kFewestIdleSamples, kLeastIdleShare * idle_samples_due_);
+bool OtherThreads::IdleSamples::show_spin() const {
+  return came >= std::max(kFewestIdleSamples, kLeastIdleShare * due);
+}
+
+bool OtherThreads::works_through_some() const {
+  return kLeastIdleShare * own_.due >= kFewestIdleSamples && !spins();
 }
 
 double OtherThreads::take_spin_for_sleep(std::vector<Slot>& slots) const {

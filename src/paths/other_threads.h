@@ -39,21 +39,36 @@ class OtherThreads {
   // At a moment when another thread waited.
   void note_peek(bool none_worked);
 
-  // Of the recording thread, which was or was not waiting for its team.
-  void note_sample(const Slot& slot, bool was_idle);
-  // Whether it spins in OpenMP's library while another waits. That is then as good as sleep.
-  bool spins() const;
+  // Of the recording thread or of the pool, which was or was not waiting for its team.
+  void note_sample(const Slot& slot, bool was_idle) { own_.note(slot, was_idle); }
+  void note_pools_sample(const Slot& slot, bool was_idle) { pools_.note(slot, was_idle); }
+  // Whether the pool is awake only to spin while another waits.
+  bool pool_spins() const { return pools_.show_spin(); }
+  // Whether the recording thread spins in OpenMP's library while another waits. That is then as
+  // good as sleep.
+  bool spins() const { return own_.show_spin(); }
   // Makes it so, and returns how long it was.
   double take_spin_for_sleep(std::vector<Slot>& slots) const;
+  // Whether there have been enough samples to show such a spin, and they do not.
+  bool works_through_some() const;
 
  private:
+  // Sums that fade.
+  struct IdleSamples {
+    double came = 0;
+    double due = 0;  // If the thread always spun then.
+
+    void note(const Slot& slot, bool was_idle);
+    bool show_spin() const;
+  };
+
   double open_ns_ = 0;
   bool needs_peeks_ = false;
   // Sums that fade.
   double peeks_ = 0;
   double peeks_asleep_ = 0;
-  double idle_samples_ = 0;
-  double idle_samples_due_ = 0;  // If it always spun then.
+  IdleSamples own_;
+  IdleSamples pools_;
 };
 
 // The stopwatch ran for `waited_ns` from slot `first` to `last`, and changed only in that last one.

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 namespace laggard::paths {
 namespace {
 
@@ -54,6 +52,19 @@ TEST_F(PollingLoopTest, OneSidedCallsPollOnlyIfNoneWritesAndEachReadIsCompleted)
   EXPECT_EQ(idle_in_rounds_of({kOnWindow}), 600);
   EXPECT_EQ(idle_in_rounds_of({kRemoteRead}), 0);
   EXPECT_EQ(idle_in_rounds_of({kOnWindow, kOther, kOnWindow}), 0);
+}
+
+TEST_F(PollingLoopTest, ReadsPollOnlyIfTheyComeBackToAFewPlaces) {
+  for (const uint64_t places : {1, 6, 1000}) {
+    int64_t idle_ns = 0;
+    for (uint64_t read = 0; read < 1000; ++read) {
+      for (const CallKind kind : {CallKind::kRemoteRead, CallKind::kOnWindow}) {
+        idle_ns += loop_.begin_call({0, kind, {1, 0, 0}, places + read % places}, now_ += 500);
+        loop_.end_call(/*polled_in_vain=*/false, now_ += 80);
+      }
+    }
+    EXPECT_NEAR(idle_ns, places < 1000 ? kMs : 0, 10'000);
+  }
 }
 
 TEST_F(PollingLoopTest, OfWorkAndANapOnlyTheNapIsWaiting) {
@@ -166,32 +177,67 @@ TEST_F(PollingLoopTest, WorkAfterARoundOfRequestsIsWorkOnASharedCoreToo) {
 }
 
 TEST_F(PollingLoopTest, RepeatsThatAreToldAtOnceAreASpinToo) {
-  poll();
-  loop_.note_repeats({.until = now_ += 100'000, .polls = 1000, .last_gap = 20});
-  poll(3 * kMs);
-  now_ += 3 * kMs;
-  poll();
-  EXPECT_EQ(idle_ns_, 3 * kMs);
+  for (const int64_t spun_ns : {1'000, 100'000}) {
+    loop_.end();
+    poll();
+    loop_.note_repeats({.until = now_ += spun_ns, .polls = spun_ns / 100});
+    now_ += 3 * kMs;
+    poll();
+    EXPECT_EQ(loop_.has_paused(), spun_ns > 1'000);
+  }
 }
 
-TEST_F(PollingLoopTest, ASpinThatLosesItsCoreStillWaits) {
-  std::mt19937 random(1);
-  int64_t lost_between_ns = 0;
-  for (int slice = 0; slice < 1000; ++slice) {
+TEST_F(PollingLoopTest, EachPauseAmidASpinIsLeftToTheAgent) {
+  for (int slice = 0; slice < 100; ++slice) {
     spin(1000);
-    const bool is_in_poll = random() % 100 < 80;
-    poll(is_in_poll ? 3 * kMs : 80);
-    now_ += is_in_poll ? 20 : 3 * kMs;
-    lost_between_ns += is_in_poll ? 0 : 3 * kMs;
+    poll(3 * kMs);  // It loses its core inside its polls too.
+    EXPECT_FALSE(loop_.has_paused());
+    idle_ns_ = 0;
+    now_ += 3 * kMs;
+    poll();
+    EXPECT_EQ(idle_ns_, 0);
+    EXPECT_TRUE(loop_.has_paused());
   }
-  EXPECT_GT(idle_ns_, 0.95 * lost_between_ns);
-  spin(1000);
-  idle_ns_ = 0;
-  EXPECT_FALSE(loop_.has_paused());
-  now_ += 40 * kMs;
+}
+
+TEST_F(PollingLoopTest, WorkIsAmidPollsOnlyBetweenOneInVainAndAnother) {
+  for (const bool is_first_in_vain : {false, true}) {
+    for (const CallKind next : {CallKind::kPoll, CallKind::kOther}) {
+      loop_.end();
+      call(CallKind::kPoll, is_first_in_vain);
+      now_ += kMs;
+      call(next, /*in_vain=*/false);
+      EXPECT_EQ(loop_.is_amid_polls(), is_first_in_vain && next == CallKind::kPoll);
+    }
+  }
+}
+
+TEST_F(PollingLoopTest, ARestIsOpenUntilItsEndOrTheNextCallDecides) {
   poll();
-  EXPECT_EQ(idle_ns_, 0);
-  EXPECT_TRUE(loop_.has_paused());
+  loop_.begin_nap(Nap::kTimedWait, 7, now_);
+  EXPECT_EQ(loop_.open_rest().from, now_);
+  EXPECT_EQ(loop_.open_rest().sure_until, 0);
+  loop_.end_nap(/*has_slept=*/false, now_ += kMs);
+  EXPECT_EQ(loop_.open_rest().from, 0);
+
+  // One that has come round before is a nap if a poll follows, after however much work.
+  for (int round = 0; round < 2; ++round) {
+    poll();
+    nap(kMs, 7, Nap::kTimedWait);
+  }
+  EXPECT_EQ(loop_.open_rest().from, now_ - kMs);
+  EXPECT_EQ(loop_.open_rest().until, now_);
+  poll();
+  EXPECT_EQ(loop_.open_rest().from, 0);
+}
+
+TEST_F(PollingLoopTest, AKnownNapIsSureOnlyWhileItIsLikeTheOthers) {
+  poll();
+  for (int round = 0; round < 3; ++round, poll()) nap(kMs);
+  loop_.begin_nap(Nap::kSleep, 7, now_);
+  const int64_t sure_until = loop_.open_rest().sure_until;
+  EXPECT_TRUE(PollingLoop(loop_).end_nap(/*has_slept=*/true, sure_until));
+  EXPECT_FALSE(loop_.end_nap(/*has_slept=*/true, sure_until + 1));
 }
 
 }  // namespace

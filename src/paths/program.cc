@@ -55,6 +55,10 @@ std::pair<uint64_t, std::span<const uint8_t>> build_id_of(Dwfl_Module* module) {
   return {location, {bytes, static_cast<size_t>(std::max(size, 0))}};
 }
 
+int64_t written_ns_of(const struct stat& file) {
+  return file.st_mtim.tv_sec * std::nano::den + file.st_mtim.tv_nsec;
+}
+
 // Whether the process has that file's build id where it belongs. Empty if that cannot be read.
 std::optional<bool> holds_build(const MemoryMap& map, const Mapping& mapping, Dwfl_Module* module) {
   const auto [location, id] = build_id_of(module);
@@ -209,7 +213,7 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
     struct stat status {};
     if (fstat(file.get(), &status) != 0) continue;
     Dwfl_Module*& module = modules_[{mapping.file, status.st_ino}];
-    const int64_t written_ns = status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec;
+    const int64_t written_ns = written_ns_of(status);
     if (module == nullptr || written_ns_[module] != written_ns) {
       module = add_module(mapping.file, file);
       written_ns_[module] = written_ns;
@@ -219,9 +223,13 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
 }
 
 bool Program::is_outdated(const MemoryMap& map, const Mapping& mapping) {
-  return mapping.state == Mapping::State::kOpen && mapping.inode != 0 &&
-         !holds_build(map, mapping, dwfl_addrmodule(dwfl_, mapping.start + mapping.shift))
-              .value_or(true);
+  if (mapping.state != Mapping::State::kOpen || mapping.inode == 0) return false;
+  Dwfl_Module* const module = dwfl_addrmodule(dwfl_, mapping.start + mapping.shift);
+  if (const std::optional<bool> holds = holds_build(map, mapping, module)) return !*holds;
+  // It has no build id, or the process's memory cannot be read.
+  struct stat status {};
+  return stat(fmt::format("/proc/{}/root{}", map.pid(), mapping.file).c_str(), &status) == 0 &&
+         status.st_ino == mapping.inode && written_ns_of(status) != written_ns_[module];
 }
 
 std::pair<MemoryMap, std::string> Program::load_alone(const std::filesystem::path& path) {

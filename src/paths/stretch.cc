@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace laggard::paths {
 namespace {
@@ -49,8 +50,8 @@ bool may_be_like(const Profile& few, const Profile& many) {
 
 // The usual work of a long visit that recurs is that of its like. Set against the stretch's short
 // visits, each would have too few samples to show its smaller functions.
-std::optional<Profile> usual_of_recurring(const Evidence& own, const Profile& seen,
-                                          const Evidence& like) {
+std::optional<Profile> usual_of_like(const Evidence& own, const Profile& seen,
+                                     const Evidence& like) {
   Evidence others = like;
   others.add(own, -1);
   if (others.expected < std::max(kRecurrences * own.expected, kTellingSamples) ||
@@ -62,10 +63,22 @@ std::optional<Profile> usual_of_recurring(const Evidence& own, const Profile& se
   return usual;
 }
 
+// A process whose such visits are longer or shorter than the host's does other work in them.
+std::optional<Profile> usual_of_recurring(const Evidence& own, const Profile& seen,
+                                          const LongVisits::value_type& hosts,
+                                          const LongVisits& processes) {
+  const auto like = processes.find(hosts.first);
+  const bool differs = like != processes.end() &&
+                       std::abs(like->second.visit_ns() / hosts.second.visit_ns() - 1) > kAlike;
+  const std::optional<Profile> usual =
+      differs ? usual_of_like(own, seen, like->second) : std::nullopt;
+  return usual ? usual : usual_of_like(own, seen, hosts.second);
+}
+
 // The other shares take up the rest. Returns false, and changes nothing, unless there are both.
 bool shorten_sleep(Profile& profile, double factor) {
   const auto is_off = [](const Name* part) {
-    return part != nullptr && part->region.nature == Nature::kOffProcessor;
+    return part != nullptr && part->nature() == Nature::kOffProcessor;
   };
   const double asleep = profile.share_asleep();
   double awake = 0;
@@ -80,7 +93,9 @@ Json saved(const Name* name) {
   if (name == nullptr) return nullptr;
   const Region& region = name->region;
   const Json maker = name->made_by != nullptr ? name->made_by->region.name : "";
-  return {region.name, region.source, region.nature, name->callers, maker, saved(name->whole)};
+  Json entry{region.name, region.source, region.nature, name->callers, maker, saved(name->whole)};
+  if (region.kind == RegionKind::kWait) entry.push_back(name->is_rest);
+  return entry;
 }
 
 Name* loaded(const Json& entry, Names& names) {
@@ -88,7 +103,11 @@ Name* loaded(const Json& entry, Names& names) {
   Name name{{.name = entry.at(0), .source = entry.at(1), .nature = entry.at(2)}, entry.at(3)};
   if (const std::string maker = entry.at(4); !maker.empty()) name.made_by = names.intern({{maker}});
   name.whole = loaded(entry.at(5), names);
-  return names.intern(std::move(name));
+  if (entry.size() == 6) return names.intern(std::move(name));
+  name.region.kind = RegionKind::kWait;
+  Name* wait = names.intern(std::move(name));
+  wait->is_rest = entry.at(6);
+  return wait;
 }
 
 }  // namespace
@@ -126,6 +145,12 @@ std::optional<size_t> Spell::find_change(std::span<const Span> later, double lea
   return best_score > kChangeBeyondChance * kChangeBeyondChance * variance ? best : std::nullopt;
 }
 
+void Spell::add_to(LongVisits& others, int64_t now_ns) const {
+  Evidence& like = others[pool_of(evidence, this, 0)];
+  like.fade(now_ns, kHalfLifeNs);
+  like.add(evidence);
+}
+
 bool Spell::is_other_work(const Evidence& later) const {
   if (std::min(later.expected, evidence.expected) < kTellingSamples) return false;
   const Profile so_far = Profile::of(evidence);
@@ -137,18 +162,19 @@ bool Spell::is_other_work(const Evidence& later) const {
 
 // By Good and Turing, a sample has a new name about as often as the earlier ones have a name of
 // their own.
-std::optional<size_t> Spell::find_new_work(std::span<const Seen> later) {
+std::optional<Span> Spell::find_new_work(std::span<const Seen> later) {
   ByName known = evidence.running;
-  for (Name* name : strangers) known[name] -= 1;
+  for (const auto& [name, count] : forerunners) known[name] += count;
+  for (const Seen& sample : strangers) known[sample.name] -= 1;
   size_t first = later.size();
   while (first > 0 && later[first - 1].name != nullptr && known[later[first - 1].name] < 0.5)
     --first;
   if (first > 0) {
-    known = evidence.running;
-    strangers.clear();
+    for (const Seen& sample : std::exchange(strangers, {})) known[sample.name] += 1;
+    known_until_ns = later[first - 1].at_ns;
   }
   for (const Seen& sample : later.first(first)) known[sample.name] += 1;
-  for (const Seen& sample : later.subspan(first)) strangers.push_back(sample.name);
+  std::ranges::copy(later.subspan(first), std::back_inserter(strangers));
   double all = 1;
   double single = 1;
   for (const auto& [name, count] : known) {
@@ -158,8 +184,23 @@ std::optional<size_t> Spell::find_new_work(std::span<const Seen> later) {
   const auto count = static_cast<double>(strangers.size());
   const bool is_sure = first < later.size() && count >= kFewestSamples &&
                        std::pow(single / all, count) < kChanceOfStrangers;
-  if (is_sure || count >= kTellingSamples) strangers.clear();
-  return is_sure ? std::optional(first) : std::nullopt;
+  const std::optional<Span> change =
+      is_sure ? std::optional(Span{span.meter, known_until_ns, strangers.front().at_ns})
+              : std::nullopt;
+  if (is_sure || count >= kTellingSamples) {
+    known_until_ns = strangers.back().at_ns;
+    strangers.clear();
+  }
+  return change;
+}
+
+void Spell::carry_on_from(const Spell& before) {
+  forerunners = before.evidence.running;
+  if (before.evidence.expected < kTellingSamples) {
+    for (const auto& [name, count] : before.forerunners) forerunners[name] += count;
+  }
+  strangers = before.strangers;
+  known_until_ns = before.known_until_ns;
 }
 
 // This is Boyer and Moore's vote, with each spell's time as its voices. Those against count less,
@@ -205,7 +246,8 @@ void Stretch::renew(double least_news) {
 
 // From the host's profile to that of the process's past, and from there to the spell's. Where its
 // own samples are too few, those of peers that stand out in the same way speak for it.
-Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names) const {
+Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names,
+                          const LongVisits& long_visits) const {
   Profile profile = usual;
   const Evidence* team = pools.contains(0) ? &pools.at(0) : &spell.evidence;
   Doubt doubt;
@@ -219,7 +261,7 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     const bool has_peers =
         like != pools.end() && like->first != 0 && like->second.expected > 2 * own->expected;
     if (is_one_visit && has_peers && !spell.is_unfinished)
-      profile = usual_of_recurring(*own, seen, like->second).value_or(profile);
+      profile = usual_of_recurring(*own, seen, *like, long_visits).value_or(profile);
     if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
       const bool borrows = has_peers && seen.samples < kTellingSamples &&
                            may_be_like(seen, Profile::of(like->second));

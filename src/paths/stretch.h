@@ -20,6 +20,9 @@ inline constexpr double kLeastWork = 0.001;
 
 struct Stretch;
 
+// The samples of one process's long visits to a stretch, by their pools.
+using LongVisits = std::map<int, Evidence>;
+
 // One process's time in a stretch, in which visits are about equally long. A visit that takes far
 // longer than the others is a spell by itself.
 struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
@@ -33,7 +36,11 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   Stretch* stretch = nullptr;
   SharedSplit split{};  // As it was last named, like the next.
   double unexplained = 0;
-  std::vector<Name*> strangers{};  // Its latest samples, as far as none before had their names.
+  bool is_unplaced =
+      false;             // It lies between the last sample of one work and the first of the next.
+  ByName forerunners{};  // The samples of the spell before, if only the visits' length changed.
+  std::vector<Seen> strangers{};  // Its latest samples, as far as none before had their names.
+  int64_t known_until_ns = span.begin_ns;  // The sample before those.
 
   // The share of `ns` that was waiting for another thread's MPI call.
   double share_behind() const;
@@ -43,11 +50,16 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   bool differs(double more_ns, double more_visits, double least_ns) const;
   // The first of the later visits from which on they differ, and beyond chance.
   std::optional<size_t> find_change(std::span<const Span> later, double least_ns) const;
+  // Adds it to its process's others, if it is a long visit that has ended.
+  void add_to(LongVisits& others, int64_t now_ns) const;
   // Whether those samples cannot be of this spell's work, however long the visits were.
   bool is_other_work(const Evidence& later) const;
-  // The first of the later samples from which on all are of functions that this spell has not had,
-  // if they are too many for chance. Otherwise they are kept as its `strangers`.
-  std::optional<size_t> find_new_work(std::span<const Seen> later);
+  // Whether the later samples end in functions that this spell has not had, with too many for
+  // chance. Then this is the time in which they began: from the last sample of an old function to
+  // the first of a new one. Otherwise they are kept as its `strangers`.
+  std::optional<Span> find_new_work(std::span<const Seen> later);
+  // The spell before has ended only because the visits' length changed.
+  void carry_on_from(const Spell& before);
   // Keeps this spell as the most common kind of those that have ended.
   void remember(const Spell& ended, int64_t now_ns);
 };
@@ -73,7 +85,8 @@ struct Stretch {
   // Renews `usual` if it lacks that share of the samples.
   void renew(double least_news);
   // `past` holds the process's spells before. The doubt is its own, without that of `usual`.
-  Profile estimate(const Evidence& past, const Spell& spell, Names& names) const;
+  Profile estimate(const Evidence& past, const Spell& spell, Names& names,
+                   const LongVisits& long_visits = {}) const;
 };
 
 // By the paths at their ends.

@@ -74,18 +74,21 @@ TEST_P(StretchTest, NewWorkIsDatedByItsFirstSample) {
   run_evenly(20);
   Spell& spell = own_[0].second;
   Name* const rain = names_.intern({{"rain"}});
+  // It returns how many samples lie after the last old one, and after the first new one.
   const auto look = [&](std::initializer_list<Name*> names) {
     std::vector<Seen> seen;
-    for (Name* name : names) seen.push_back({now_ns_++, name});
-    const std::optional<size_t> first = spell.find_new_work(seen);
-    for (Name* name : names) spell.evidence.running[name] += first ? 0 : 1;
-    return first;
+    for (Name* name : names) seen.push_back({++now_ns_, name});
+    const std::optional<Span> change = spell.find_new_work(seen);
+    for (Name* name : names) spell.evidence.running[name] += change ? 0 : 1;
+    return change ? std::optional(
+                        std::pair<int, int>(now_ns_ - change->begin_ns, now_ns_ - change->end_ns))
+                  : std::nullopt;
   };
   EXPECT_EQ(look({mixing_, mixing_, mixing_, mixing_}), std::nullopt);
-  EXPECT_EQ(look({dynamics_, mixing_, rain, rain, rain}), 2);
+  EXPECT_EQ(look({dynamics_, mixing_, rain, rain, rain}), std::pair(3, 2));
   // A look may end just after the change.
   EXPECT_EQ(look({dynamics_, rain, rain}), std::nullopt);
-  EXPECT_EQ(look({rain}), 0);
+  EXPECT_EQ(look({rain}), std::pair(3, 2));
   // A function that has only joined the others replaces none.
   EXPECT_EQ(look({rain, dynamics_, rain, rain}), std::nullopt);
 }

@@ -19,6 +19,8 @@ constexpr double kLeastWaitNs = 1e6;
 constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
 constexpr int64_t kLongestNapNs = 20'000'000;
 constexpr size_t kMostPeekedAt = 8;
+// A slot with less waiting than this counts as having none, and likewise at the other end.
+constexpr double kLeastShareOfSlot = 0.1;
 
 // That which lies so long before their end.
 size_t slot_before(int64_t ns, const std::vector<OtherThreads::Slot>& slots) {
@@ -43,8 +45,9 @@ ThreadWatch::ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int
       thread_(thread),
       folder_(fmt::format("/proc/{}/task/{}", pid, thread)) {}
 
-void ThreadWatch::look_at_others(int open_region, std::span<const Sighting> sightings) {
-  const int64_t from_ticks = std::exchange(looked_ticks_, log_.now_ticks());
+std::vector<ThreadWatch::Held> ThreadWatch::look_at_others(int open_region,
+                                                           std::span<const Sighting> sightings) {
+  looked_before_ticks_ = std::exchange(looked_ticks_, log_.now_ticks());
   const uint64_t from_reading = SharedStopwatch::ticks_of(others_reading_);
   const int64_t ticks = file_.other_threads.ticks_since(others_reading_, looked_ticks_);
   const double ns = static_cast<double>(ticks) * log_.ns_a_tick();
@@ -52,26 +55,53 @@ void ThreadWatch::look_at_others(int open_region, std::span<const Sighting> sigh
   slots_.clear();
   if (others_wait()) {
     read_pool();
-    read_marks(from_ticks, from_reading, ticks);
+    read_marks(looked_before_ticks_, from_reading, ticks);
     if (!slots_.back().region && open_region >= 0) slots_.back().region = open_region;
   }
   const bool had_switches = switches_.has_value();
   if (ticks > 0 && !switches_ && thread_ != 0)
     switches_ = Sampler::open(thread_, Sampler::Role::kSwitches, -1, nullptr);
   if (switches_ && *switches_ != nullptr) read_switches();
-  for (const auto& [at_ns, is_idle] : sightings.first(others_wait() ? sightings.size() : 0))
-    other_threads_.note_sample(slots_[slot_before(slots_end_ns_ - at_ns, slots_)], is_idle);
+  std::vector<Held> held = note_sightings(sightings);
   spun_ns_ = other_threads_.take_spin_for_sleep(slots_);
   if (others_wait()) forget_unanswered(may_sleep_for_a_thread(), slots_);
   extend_regions(slots_);
 
-  // Idle workers may spin, so a pool counts only if the thread does not show what it sleeps for.
+  // Idle workers may spin, so a pool counts only if neither its samples show that, nor the thread
+  // what it sleeps for.
   if (const std::optional<bool> wakes = wakes_at_answers(slots_)) wakes_at_answers_ = wakes;
   const bool has_answers = std::ranges::count(slots_, true, &OtherThreads::Slot::has_answer) > 1;
-  if (wakes_at_answers_.value_or(has_answers && !had_switches)) {
+  if (other_threads_.pool_spins() || wakes_at_answers_.value_or(has_answers && !had_switches)) {
     pool_ns_ = 0;
     busy_members_.clear();
   }
+  return held;
+}
+
+// A thread that spins for its team through nearly all such waits is as good as asleep, and that
+// time is measured. Otherwise only each sample speaks for its own moment. A thread that gets no
+// answer only keeps MPI moving, and holds nobody up.
+std::vector<ThreadWatch::Held> ThreadWatch::note_sightings(std::span<const Sighting> sightings) {
+  std::vector<Held> held;
+  if (!others_wait()) return held;
+  for (const auto& [thread, at_ns, is_idle] : sightings) {
+    const OtherThreads::Slot& slot = slots_[slot_before(slots_end_ns_ - at_ns, slots_)];
+    if (thread != thread_) {
+      const auto member = members_.find(folder_.parent_path() / std::to_string(thread));
+      if (member != members_.end() && !member->second.has_called)
+        other_threads_.note_pools_sample(slot, is_idle);
+      continue;
+    }
+    other_threads_.note_sample(slot, is_idle);
+    const double share = slot.others_waited_ns / (slot.ns + 1);
+    if (is_idle && share >= kLeastShareOfSlot)
+      held.push_back({at_ns, share >= 1 - kLeastShareOfSlot &&
+                                 (busy_members_.empty() || other_threads_.pool_spins())});
+  }
+  const bool has_answer =
+      std::ranges::any_of(std::span(slots_).subspan(1), &OtherThreads::Slot::has_answer);
+  if (!has_answer || !other_threads_.works_through_some()) held.clear();
+  return held;
 }
 
 // What came before the oldest mark lies in the first slot, which is otherwise empty.
@@ -177,8 +207,7 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
   if (!counts || until_ns <= counted_ns_) return {};
   counts->running_ns -= file_.ran_before_ns;
   counts->runnable_ns -= file_.queued_before_ns;
-  const double in_calls_ns =
-      ended_calls_ns + (log_.purpose().activity == Activity::kCall ? log_.present().ns() : 0);
+  const double in_calls_ns = ended_calls_ns + (log_.purpose().is_call() ? log_.present().ns() : 0);
   idleness_.note({static_cast<double>(until_ns - file_.opened_ns), *counts, in_calls_ns});
   if (const auto ran_ns = static_cast<double>(counts->running_ns);
       kernel_time_.wants_reading(ran_ns))
@@ -193,16 +222,28 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
       {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
        wall_ns - awake_ns + spun_ns_, slots_, pool_ns_});
   const double behind_ns = std::accumulate(ns.begin(), ns.end(), 0.0);
-  if (behind_ns < kLeastWaitNs) return {};
+  double unmarked_sleep_ns = wall_ns - awake_ns;
+  for (const OtherThreads::Slot& slot : slots_) unmarked_sleep_ns -= slot.least_asleep_ns;
+  const double most_unmarked_ns =
+      slots_.empty() ? 0 : std::max(std::min(slots_[0].others_waited_ns, unmarked_sleep_ns), ns[0]);
+  const int64_t unsure_ticks = file_.others_unsure_ticks;
+  const double unsure_ns = (static_cast<double>(unsure_ticks) -
+                            static_cast<double>(std::exchange(unsure_ticks_, unsure_ticks))) *
+                           log_.ns_a_tick();
+  if (std::max(behind_ns, most_unmarked_ns) < kLeastWaitNs) return {};
   idleness_.note_behind(std::max(behind_ns - spun_ns_, 0.0));
   const double slotted_ns = slots_.back().ns * static_cast<double>(slots_.size() - 1);
-  return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns), slots_end_ns_,
-                other_threads_.open_ns(), slots_, std::move(ns)};
+  return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns),
+                slots_end_ns_,
+                other_threads_.open_ns() + std::clamp(unsure_ns, 0.0, behind_ns),
+                slots_,
+                std::move(ns),
+                most_unmarked_ns};
 }
 
 void ThreadWatch::peek() {
   if (!file_.other_threads.is_running()) return;
-  const bool is_in_call = file_.now.purpose.load().activity == Activity::kCall;
+  const bool is_in_call = file_.now.purpose.load().is_call();
   const char state = state_of(folder_);
   const bool none_works =
       !is_in_call && (state == 'S' || state == 'D' || other_threads_.spins()) &&

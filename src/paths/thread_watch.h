@@ -24,15 +24,23 @@ class ThreadWatch {
     // The first slot reaches from the beginning to the others, which are equally long.
     std::vector<OtherThreads::Slot> slots;
     std::vector<double> ns;
+    double most_unmarked_ns;  // So much of the first slot can have been such.
 
     int64_t end_of(size_t slot) const;
     size_t slot_at(int64_t at_ns) const;
   };
 
-  // A sample of the thread.
+  // A sample of the thread, or of another of the process's.
   struct Sighting {
+    int thread;
     int64_t at_ns;
     bool waits_for_threads;
+  };
+
+  // A sample in which the thread waited for its team, beside another's wait in MPI.
+  struct Held {
+    int64_t at_ns;
+    bool is_sure;  // The other was in MPI at that moment, and no third thread was at work.
   };
 
   // The last two are the agent's numbers for the process and the thread.
@@ -40,9 +48,14 @@ class ThreadWatch {
 
   // Call this at each look, and then the next if they wait, or the counts are wanted.
   // `ended_calls_ns` is the thread's total in calls that have ended.
-  void look_at_others(int open_region, std::span<const Sighting> sightings);
+  // The first returns the samples that the second's time will not account for.
+  std::vector<Held> look_at_others(int open_region, std::span<const Sighting> sightings);
   std::optional<Behind> read_counts(double ended_calls_ns);
 
+  // Whether another thread's wait has ended in that region of the ring since the look before.
+  bool had_answer_in(size_t region) const {
+    return file_.answered_ticks[region % Mark::kRegions] > looked_before_ticks_;
+  }
   const Idleness& idleness() const { return idleness_; }
   bool works_in_kernel() const { return kernel_time_.is_in_work(); }
   // Since the look before.
@@ -53,6 +66,7 @@ class ThreadWatch {
  private:
   void read_marks(int64_t from_ticks, uint64_t from_reading, int64_t waited_ticks);
   void read_switches();
+  std::vector<Held> note_sightings(std::span<const Sighting> sightings);
   void read_pool();
   bool may_sleep_for_a_thread() const;
 
@@ -80,6 +94,8 @@ class ThreadWatch {
   int64_t looked_ticks_ =
       log_.now_ticks() -
       static_cast<int64_t>(static_cast<double>(log_.now_ns() - file_.opened_ns) / log_.ns_a_tick());
+  int64_t looked_before_ticks_ = 0;
+  int64_t unsure_ticks_ = 0;  // See PathFile::others_unsure_ticks.
   // Since the look before, and up to a moment just after this one.
   std::vector<OtherThreads::Slot> slots_;
   int64_t slots_end_ns_ = 0;

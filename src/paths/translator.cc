@@ -17,32 +17,26 @@ constexpr double kNearlyAll = 0.8;
 constexpr float kLeastExplained = 0.1F;
 constexpr std::string_view kFunctionMark = " (function)";
 
-// Spells of kBehind that begin and end together have one wait before their slots. Their regions
-// share it by their times in the row.
-double share_before_slots(const Naming::Earlier& spell, std::span<const Naming::Earlier> all,
-                          std::span<const int64_t> ns) {
-  const auto own_ns = [&](const Naming::Earlier& of) {
-    const bool has_part = of.kind == spell.kind && of.begin_ns == spell.begin_ns &&
-                          of.meter < ns.size() && of.split->front().part > 0;
-    return has_part ? static_cast<double>(ns[of.meter]) : 0;
-  };
-  if (own_ns(spell) == 0) return 1;
-  double all_ns = 0;
-  for (auto other = std::ranges::lower_bound(all, spell.end_ns, {}, &Naming::Earlier::end_ns);
-       other != all.end() && other->end_ns == spell.end_ns; ++other)
-    all_ns += own_ns(*other);
-  return own_ns(spell) / std::max(all_ns, own_ns(spell));
+int64_t overlap_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
+  begin_ns = std::max(begin_ns, spell.begin_ns);
+  end_ns = std::min(end_ns, spell.end_ns);
+  if (!spell.parts) return end_ns - begin_ns;
+  int64_t ns = 0;
+  for (auto part =
+           std::ranges::upper_bound(*spell.parts, begin_ns, {}, &Naming::Earlier::Part::end_ns);
+       part != spell.parts->end() && part->begin_ns < end_ns; ++part)
+    ns += std::min(end_ns, part->end_ns) - std::max(begin_ns, part->begin_ns);
+  return ns;
 }
 
 // Of a spell of kBehind, in that time.
-double waited_ns(const Naming::Earlier& spell, double share, int64_t begin_ns, int64_t end_ns) {
+double waited_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
   // Both count back from its end.
   const auto from_ns = static_cast<double>(spell.end_ns - std::min(end_ns, spell.end_ns));
   const auto to_ns = static_cast<double>(spell.end_ns - std::max(begin_ns, spell.begin_ns));
   const size_t slots = spell.slots && spell.slot_ns >= 1 ? spell.slots->size() : 0;
   const double slotted_ns = static_cast<double>(slots) * spell.slot_ns;
-  double ns =
-      share * spell.split->front().part * std::max(to_ns - std::max(from_ns, slotted_ns), 0.0);
+  double ns = spell.split->front().part * std::max(to_ns - std::max(from_ns, slotted_ns), 0.0);
   for (size_t back = slots > 0 ? static_cast<size_t>(from_ns / spell.slot_ns) : 0; back < slots;
        ++back) {
     const double edge_ns = static_cast<double>(back) * spell.slot_ns;
@@ -149,6 +143,7 @@ void Translator::learn(std::span<const Region> ring_regions) {
     known.unnamed_place = !name                   ? place(region)
                           : rest != places_.end() ? rest->second
                                                   : place(other_region(region.kind));
+    if (region.is_count() && region.name == kBytesSent) bytes_place_ = known.unnamed_place;
   }
   mark_own_regions();
 }
@@ -208,7 +203,11 @@ uint16_t Translator::open_region(uint32_t ring_region) const {
   }
   if (split != nullptr) region = place_around(*split, unexplained);
   const std::optional<uint32_t> call = naming_->stuck_in;
-  return call && regions_[region].name == kOtherWaits ? place_of(*call) : region;
+  const bool is_better =
+      call &&
+      (regions_[region].name == kOtherWaits ||
+       (regions_[region].kind == RegionKind::kWait && regions_[place_of(*call)].is_undecided()));
+  return is_better ? place_of(*call) : region;
 }
 
 std::vector<RegionCalls> Translator::calls() const {
@@ -296,12 +295,9 @@ void Translator::take_wait_from_work(uint32_t name, double wait_ns, Values& name
 // `named` has the meters' time, and `ns` still that of the program's own regions.
 void Translator::take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns,
                             int64_t end_ns, std::span<int64_t> ns, Values& named) const {
-  std::vector<int64_t> whole_ns;
   for (const Naming::Earlier& spell : later) {
     if (spell.kind != Naming::Earlier::Kind::kBehind || spell.begin_ns >= end_ns) continue;
-    if (whole_ns.empty()) whole_ns.assign(ns.begin(), ns.end());
-    const double wait_ns =
-        waited_ns(spell, share_before_slots(spell, later, whole_ns), begin_ns, end_ns);
+    const double wait_ns = waited_ns(spell, begin_ns, end_ns);
     const uint32_t name = spell.split->front().name;
     if (spell.meter == kAllMeters) take_wait_from_work(name, wait_ns, named);
     if (spell.meter >= ns.size()) continue;
@@ -317,10 +313,17 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
   const auto& all = *naming_->earlier;
   const std::span later(std::ranges::upper_bound(all, begin_ns, {}, &Naming::Earlier::end_ns),
                         all.end());
-  const auto overlap_ns = [&](const Naming::Earlier& spell) {
-    return std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
+  const auto take = [&](const Naming::Earlier& spell, size_t region, int64_t most_ns) {
+    if (region >= ns.size()) return;
+    const int64_t taken_ns = std::clamp<int64_t>(most_ns, 0, ns[region]);
+    share_out(taken_ns, *spell.split, named);
+    ns[region] -= taken_ns;
   };
   undo_stand_ins(ns, begin_ns, end_ns);
+  for (const Naming::Earlier& spell : later) {
+    if (spell.kind == Kind::kInRegion && spell.begin_ns < end_ns)
+      take(spell, spell.meter, overlap_ns(spell, begin_ns, end_ns));
+  }
   for (size_t region = 0; region < ns.size(); ++region) {
     const uint32_t meter = ring_regions_[region].meter;
     if (ns[region] == 0 || meter >= naming_->meters.size()) continue;
@@ -336,12 +339,8 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
       if (spell.kind != kind || spell.begin_ns >= (single ? end_ns : middle_ns) ||
           (!single && spell.end_ns < middle_ns))
         continue;
-      const size_t region = ring_region_of(spell.meter, ns);
-      if (region >= ns.size()) continue;
-      const int64_t taken_ns =
-          single ? std::clamp<int64_t>(overlap_ns(spell), 0, ns[region]) : ns[region];
-      share_out(taken_ns, *spell.split, named);
-      ns[region] -= taken_ns;
+      take(spell, ring_region_of(spell.meter, ns),
+           single ? overlap_ns(spell, begin_ns, end_ns) : INT64_MAX);
     }
   }
   for (size_t region = 0; region < ns.size(); ++region) {
@@ -354,6 +353,7 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
     ns[region] = 0;
   }
   take_waits(later, begin_ns, end_ns, ns, named);
+  if (others_bytes_ && bytes_place_) named.ns[*bytes_place_] += others_bytes_(begin_ns, end_ns);
   for (size_t region = 0; region < ns.size(); ++region) {
     if (ns[region] != 0) named.ns[ring_regions_[region].unnamed_place] += ns[region];
   }

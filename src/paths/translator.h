@@ -2,6 +2,7 @@
 // the nanosecond. One thread at a time.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -30,6 +31,11 @@ class Translator {
   // waits. The second says whether regions() may have changed.
   void learn(std::span<const Region> ring_regions);
   bool learn(const std::shared_ptr<const Naming>& naming);
+
+  // From now on, rows also count the bytes that this gives for their time.
+  using BytesIn = std::function<int64_t(int64_t begin_ns, int64_t end_ns)>;
+  void count_others_bytes(BytesIn bytes_in) { others_bytes_ = std::move(bytes_in); }
+  bool counts_bytes() const { return bytes_place_.has_value(); }
 
   bool has_naming() const { return naming_->regions != nullptr; }
   // False if the process has made a meter since the naming was.
@@ -85,6 +91,8 @@ class Translator {
   std::map<std::string, RegionKind, std::less<>> own_kinds_;
   std::vector<uint16_t> named_places_;
   std::vector<RingRegion> ring_regions_;
+  std::optional<uint16_t> bytes_place_;
+  BytesIn others_bytes_;
   std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();
 };
 

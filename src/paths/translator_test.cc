@@ -218,18 +218,33 @@ TEST(Translator, AnotherThreadsWaitGoesToTheRowsAndTheRegionThatHadIt) {
   EXPECT_THAT(translated(translator, {400, 600}, 1500), ElementsAre(500, 400, 100));
 }
 
-TEST(Translator, RegionsShareAWaitThatHasNoSlotsByTheirTimesInTheRow) {
-  Naming naming = naming_of({{"wait", RegionKind::kWait}}, {});
-  std::vector<Naming::Earlier> spells;
-  for (const uint16_t region : {1, 2}) {
-    spells.push_back({region, 0, 9000, Naming::Earlier::Kind::kBehind,
-                      std::make_shared<Split>(1, Share{0, 0.5})});
+TEST(Translator, UndecidedTimeComesOutOfItsRegionAloneWhateverItsKind) {
+  Naming naming = naming_of({undecided("rest"), {"MPI_Test", RegionKind::kWait}}, {{{1, 1}}});
+  for (const uint16_t region : {0, 2}) {
+    naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+        1, Naming::Earlier{region, 900, 9000, Naming::Earlier::Kind::kInRegion,
+                           std::make_shared<Split>(1, Share{0, 1})});
+    Translator translator({});
+    learn(translator, {meter(0, RegionKind::kWait), {"solve"}, {"halo"}}, naming);
+    const int64_t of_meter = region == 0 ? 1 : 0;
+    EXPECT_THAT(translated(translator, {300, 400, 300}, 1000),
+                ElementsAre(100, 300 - 100 * of_meter, 400, 200 + 100 * of_meter));
+    EXPECT_THAT(translated(translator, {300, 400, 300}, 2000),
+                ElementsAre(300, 300 - 300 * of_meter, 400, 300 * of_meter));
   }
-  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(spells);
+}
+
+TEST(Translator, AVisitInPartsHoldsOnlyInThose) {
+  Naming naming = naming_of({{"task"}, {"MPI_Test", RegionKind::kWait}}, {{{0, 1}}});
+  using Earlier = Naming::Earlier;
+  Earlier pauses{0, 10, 130, Earlier::Kind::kVisit, std::make_shared<Split>(1, Share{1, 1})};
+  pauses.parts =
+      std::make_shared<std::vector<Earlier::Part>>(std::vector<Earlier::Part>{{10, 20}, {95, 130}});
+  naming.earlier = std::make_shared<std::vector<Earlier>>(1, pauses);
   Translator translator({});
-  learn(translator, {{"solve"}, {"halo"}, {"norm"}}, naming);
-  EXPECT_THAT(translated(translator, {400, 600, 0}, 1000), ElementsAre(500, 400, 100, 0));
-  EXPECT_THAT(translated(translator, {200, 200, 600}, 2000), ElementsAre(500, 200, 75, 225));
+  learn(translator, {meter(0)}, naming);
+  EXPECT_THAT(translated(translator, {100}, 100), ElementsAre(85, 15));
+  EXPECT_THAT(translated(translator, {100}, 200), ElementsAre(70, 30));
 }
 
 TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {

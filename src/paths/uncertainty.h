@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <map>
+#include <optional>
 #include <unordered_map>
 
 #include "paths/evidence.h"
@@ -20,8 +21,14 @@ class SampledTime {
     double most_ns = 0;
   };
 
-  // The samples of `ns` of work.
-  void add(const Evidence& evidence, double ns);
+  using Meters = std::bitset<kMaxMeters + 1>;  // The last stands for one unknown.
+
+  // The samples of `ns` of work in that meter.
+  void add(const Evidence& evidence, double ns, uint16_t meter = kUnknownMeter);
+  // How much of those meters' time no sample or peek stands for. Empty if none has been added.
+  std::optional<double> unseen_ns(const Meters& meters) const;
+  // Of that count, where chance decides which function a sample or a peek meets.
+  double variance(Name* name) const;
   const std::unordered_map<Name*, Bounds>& by_name() const { return by_name_; }
   // Since the last peek. The next ones will stand for it.
   double unplaced_sleep_ns() const { return unplaced_sleep_ns_; }
@@ -32,6 +39,10 @@ class SampledTime {
   void note_moves(ByName shares);
 
   std::unordered_map<Name*, Bounds> by_name_;
+  std::map<size_t, double> unseen_ns_;  // Chance can make one negative.
+  ByName variances_;
+  // The same of the peeks, which matters only once they have found several places.
+  ByName sleep_variances_;
   double unplaced_sleep_ns_ = 0;
   ByName sleep_shares_;  // By the latest peeks.
   ByName moved_sleep_ns_;
@@ -50,6 +61,8 @@ struct Booking {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot
 
 class Uncertainty {
  public:
+  // Time whose samples were rarer than this had none for the rest, as before the first look.
+  void set_longest_period(double ns) { longest_period_ns_ = ns; }
   // `ns` of a meter's time had that many samples and went by `split`. The share `unexplained` of it
   // may have been that of any name which the meter has at any time.
   void add(uint16_t meter, const Split& split, double ns, double samples, double unexplained,
@@ -74,13 +87,14 @@ class Uncertainty {
     double range_ns = 0;
     SampledTime::Bounds booked{};
     double late_ns = 0;
-    std::bitset<kMaxMeters + 1> meters;
+    SampledTime::Meters meters;
   };
 
   std::unordered_map<Name*, Tally> tallies_;
+  double longest_period_ns_ = 100e9;
   double unwatched_ns_ = 0;
   bool has_late_ = false;
-  std::map<size_t, double> unexplained_ns_;  // The last of the meters stands for one unknown.
+  std::map<size_t, double> unexplained_ns_;  // By meter.
 };
 
 }  // namespace laggard::paths

@@ -54,6 +54,45 @@ TEST_F(UncertaintyTest, TimeThatWasUnexplainedCountsForNamesThatComeLater) {
   EXPECT_LT(stated_ns(2), 0.1e9);
 }
 
+TEST_F(UncertaintyTest, UnexplainedTimeCountsOnlyAsFarAsItsSamplesAllow) {
+  const Split split{{id("a"), 0.5F}, {id("main"), 0.3F}, {id("b"), 0.2F}};
+  uncertainty_.add(0, split, 100e9, 1e6, 0.3, names_);
+  Booking booking{100e9};
+  booking.allow(shares_by_function(split, names_));
+  uncertainty_.add_booked(booking);
+  // Of the 30 s, samples found 25 in `a`, and none came for the other 5.
+  Evidence evidence{.expected = 1e6, .running = all_in(&names_.with_id(id("a")), 0.75e6)};
+  evidence.running[&names_.with_id(id("b"))] = 0.2e6;
+  sampled_.add(evidence, 100e9, 0);
+  EXPECT_GE(stated_ns(0), 30e9);
+  EXPECT_GE(stated_ns(2), 5e9);
+  EXPECT_LT(stated_ns(2), 7e9);
+}
+
+TEST_F(UncertaintyTest, AMomentBeforeTheFirstSampleCountsForNoMoreThanItself) {
+  uncertainty_.set_longest_period(0.3e9);
+  const Split split{{id("a"), 0.5F}, {id("b"), 0.5F}};
+  uncertainty_.add(0, split, 0.2e9, 0.003, 0, names_);
+  uncertainty_.add(0, split, 10e9, 1000, 0, names_);
+  EXPECT_GT(stated_ns(0), 0.2e9);
+  EXPECT_LT(stated_ns(0), 1e9);
+}
+
+TEST_F(UncertaintyTest, SleepThatFewPeeksHaveDividedCountsInFull) {
+  Evidence evidence{.expected = 1000, .asleep = 1000};
+  Split split;
+  for (const char* function : {"a", "b"}) {
+    split.push_back({id(function), 0.5F});
+    evidence.blocked[&names_.with_id(id(function))] = 2;
+  }
+  uncertainty_.add(0, split, 10e9, 1000, 0, names_);
+  Booking booking{10e9};
+  booking.allow(shares_by_function(split, names_));
+  uncertainty_.add_booked(booking);
+  sampled_.add(evidence, 10e9, 0);
+  EXPECT_GE(stated_ns(0), 10e9);
+}
+
 TEST_F(UncertaintyTest, TakesInWhatAnOutdatedDivisionHasMoved) {
   const Split outdated{{id("a"), 1}};
   for (const char* running : {"a", "a", "b"}) {

@@ -25,6 +25,7 @@ VisitLog::VisitLog(const PathFile& file)
 }
 
 void VisitLog::refresh() {
+  const int64_t rest_ticks = file_.rest.from_ticks;
   const int64_t since_ticks = file_.now.since_ticks;
   purpose_ = file_.now.purpose;
   count_ = file_.visits_logged.load(std::memory_order_acquire);
@@ -34,6 +35,11 @@ void VisitLog::refresh() {
     rate_from_ = now_;
   }
   present_ = {static_cast<uint16_t>(file_.now.meter % kMaxMeters), ns_at(since_ticks), now_.ns};
+  open_rest_.reset();
+  if (rest_ticks == 0 || rest_ticks < since_ticks) return;
+  open_rest_ = {static_cast<uint16_t>(file_.rest.region), ns_at(rest_ticks),
+                ns_at(file_.rest.until_ticks)};
+  is_rest_usual_ = now_.ticks <= file_.rest.sure_until_ticks;
 }
 
 // Whatever the file holds, the time lies between the process's start and now.

@@ -28,6 +28,7 @@ struct Pause {
   std::optional<uint16_t> work_meter{};  // None in a region of the program's own.
   int64_t begin_ns = 0;
   int64_t end_ns = 0;
+  bool is_undecided = false;  // See LostCores.
 };
 
 class VisitLog {
@@ -48,6 +49,10 @@ class VisitLog {
   // The work or call that is under way. For work, the meter is the process's guess.
   Span present() const { return {leader_of(present_.meter), present_.begin_ns, present_.end_ns}; }
   const Purpose& purpose() const { return purpose_; }
+  // A rest after a poll that may yet prove to be a nap, or to be none. Its `meter` is a region of
+  // the ring. The second says whether it is a nap if it ends now.
+  const std::optional<Span>& open_rest() const { return open_rest_; }
+  bool is_rest_usual() const { return is_rest_usual_; }
   // The logged visit that holds the moment. There is none in calls, or in the shortest work.
   std::optional<Span> visit_at(int64_t at_ns) const;
   // Those of some meters, from number `first` on, that are still there.
@@ -70,6 +75,8 @@ class VisitLog {
   double ns_a_tick_;
   uint64_t count_ = 0;
   Span present_{};
+  std::optional<Span> open_rest_;
+  bool is_rest_usual_ = false;
   std::array<uint16_t, kMaxMeters> leaders_{};
   Purpose purpose_;
 };

@@ -6,6 +6,12 @@
 #include "paths/watched_process.h"
 
 namespace laggard::paths {
+namespace {
+
+// A process's period is longer than the host's by its spread, and by its queueing for a core.
+constexpr double kMostThinPeriods = 8;
+
+}  // namespace
 
 // The samples of usual visits are counted look by look. But their rows go by the spell's last
 // split.
@@ -51,6 +57,7 @@ void WatchedProcess::follow_unsent() {
 }
 
 void WatchedProcess::state_errors() {
+  uncertainty_.set_longest_period(kMostThinPeriods * static_cast<double>(host_.thin_period_ns));
   const auto is_divided = [](const Use& use) {
     return !use.is_call() && use.purpose.within == kNoRegion;
   };

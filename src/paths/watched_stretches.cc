@@ -45,16 +45,18 @@ Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
 
 Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave) {
   const Region* own = own_region(purpose);
-  if (purpose.activity != Activity::kCall) {
+  if (!purpose.is_call()) {
     Name name = own != nullptr ? Name{*own}
                                : paths_.name_of_stretch(purpose.before, purpose.after, may_leave);
     name.seen_ns = own != nullptr ? 0 : ns;
     return names_.intern(std::move(name));
   }
-  if (purpose.call >= std::size(kCallNames))
-    return names_.intern({other_region(RegionKind::kWait)});
-  const std::string call = kCallNames[purpose.call];
-  if (own != nullptr) return names_.intern({wait_in(call, own)});
+  const uint8_t number = purpose.call;
+  if (number >= std::size(kCallNames)) return names_.intern({other_region(RegionKind::kWait)});
+  const Region call = purpose.activity == Activity::kUndecidedCall
+                          ? undecided(kCallNames[number])
+                          : Region{kCallNames[number], RegionKind::kWait};
+  if (own != nullptr) return names_.intern({inside(call, own)});
   Name* wait = names_.intern(paths_.name_of_call(call, purpose.after, ns));
   Name* phase = purpose.is_call_on_one_path() ? paths_.divide(purpose.after, ns).phase : nullptr;
   return phase != nullptr ? names_.wait_in_phase(*wait, *phase) : wait;
@@ -122,6 +124,7 @@ void WatchedProcess::find_stretches() {
     if (std::exchange(use.stretch, &stretch) == &stretch) continue;
     named_[meter] = {};
     use.past = {};
+    use.long_visits = {};
     use.present.evidence = {};
   }
 }

@@ -171,7 +171,7 @@ Evidence WorkProfile::gather(Span span, double ns, double visits, const Stretch&
   collector_.move_samples(
       span, /*is_repeated=*/visits > 1 && evidence.expected < kSamplesOfEvenVisit * visits,
       evidence);
-  sampled_.add(evidence, ns - behind_ns);
+  sampled_.add(evidence, ns - behind_ns, span.meter);
   return evidence;
 }
 
@@ -221,6 +221,7 @@ void WorkProfile::add_long_visit(Span visit, Stretch& stretch, bool goes_on) {
   part.is_unfinished = false;
   part.stretch = nullptr;
   stretch.add(part, part.evidence, 1, log_.now_ns());
+  part.add_to(uses_[visit.meter].long_visits, log_.now_ns());
 }
 
 // A slow core, or more cells, make all of a process's stretches longer. As far as its others show
@@ -248,21 +249,25 @@ void WorkProfile::note_replaced_code() {
   }
 }
 
-// The change lay somewhere between the last old sample and the first new one.
-std::optional<size_t> WorkProfile::find_new_work(uint16_t meter, std::vector<Span>& own) {
+std::optional<Span> WorkProfile::find_new_work(uint16_t meter, std::vector<Span>& own) {
   Use& use = uses_[meter];
   const std::vector<Seen> seen = collector_.seen_in({meter, credited_ns_, log_.present().begin_ns});
-  const std::optional<size_t> first = use.present.find_new_work(seen);
-  if (!first) return {};
+  const std::optional<Span> change = use.present.find_new_work(seen);
+  if (!change) return {};
   own = log_.visits_from(next_visit_, std::bitset<kMaxMeters>().set(meter));
   std::erase_if(own, [&](const Span& visit) { return stands_out(visit); });
   if (static_cast<double>(own.size()) < kWellLogged * use.recent_visits) return {};
-  const int64_t at_ns =
-      *first > 0 ? std::midpoint(seen[*first - 1].at_ns, seen[*first].at_ns) : credited_ns_;
-  const auto visit = std::ranges::lower_bound(own, at_ns, {}, &Span::end_ns);
+  const auto visit = std::ranges::lower_bound(own, change->end_ns, {}, &Span::end_ns);
   // Within one visit, one function follows another anyway.
-  if (visit == own.end() || seen.back().at_ns <= visit->end_ns) return {};
-  return visit - own.begin();
+  return visit == own.end() || seen.back().at_ns <= visit->end_ns ? std::nullopt : change;
+}
+
+void WorkProfile::leave_unplaced(Use& use, Span change) {
+  Span& before = unsettled_.back().span;
+  before.end_ns = change.begin_ns = std::max(change.begin_ns, before.begin_ns);
+  use.present.span.begin_ns = change.end_ns;
+  const double share = use.recent_ns / static_cast<double>(log_.now_ns() - credited_ns_ + 1);
+  unsettled_.push_back({.span = change, .ns = share * change.ns(), .is_unplaced = true});
 }
 
 void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logged) {
@@ -291,19 +296,28 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   std::ranges::copy_if(logged.first(changed_[meter] ? logged.size() : 0), std::back_inserter(own),
                        [&](const Span& visit) { return visit.meter == meter; });
   Spell before{{meter, credited_ns_, credited_ns_}};
+  std::optional<Span> change = find_new_work(meter, own);
   std::optional<size_t> first;
   if (static_cast<double>(own.size()) >= kWellLogged * use.recent_visits) {
     first = spell.find_change(own, least_ns_);
   } else if (spell.differs(use.recent_ns, use.recent_visits, least_ns_)) {
     begin_spell(use, credited_ns_);
   }
-  if (!first) first = find_new_work(meter, own);
+  // The visits' length dates a change exactly, unless the samples show that it is another one.
+  const bool has_new_work = change.has_value();
+  if (change && first && own[*first].end_ns >= change->begin_ns &&
+      own[*first].begin_ns <= change->end_ns)
+    change.reset();
+  if (change)
+    first = std::ranges::lower_bound(own, change->end_ns, {}, &Span::end_ns) - own.begin();
   if (first) {
     for (const Span& visit : std::span(own).first(*first)) before.ns += visit.ns();
     before.visits = static_cast<double>(*first);
     before.span.end_ns = own[*first].begin_ns;
     credit(credited_ns_, before.span.end_ns, before.ns, before.visits);
     begin_spell(use, before.span.end_ns);
+    if (!has_new_work) spell.carry_on_from(unsettled_.back());
+    if (change) leave_unplaced(use, *change);
   }
   credit(before.span.end_ns, log_.present().begin_ns, use.recent_ns - before.ns,
          use.recent_visits - before.visits);
@@ -327,7 +341,7 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
   // The time from a death to this look must not make a usual visit a long one with no samples.
   Span lived = log_.present();
   lived.end_ns = std::min(lived.end_ns, collector_.ended_ns());
-  const bool lasts = log_.purpose().activity != Activity::kCall && lived.ns() >= kUnfinishedNs &&
+  const bool lasts = !log_.purpose().is_call() && lived.ns() >= kUnfinishedNs &&
                      log_.present().meter < uses_.size() && file_.ran_until_ns == 0;
   if (lasts || !usual.empty())
     share_among_long(usual, lasts ? new_part_of(log_.present()).ns() : 0);
@@ -357,7 +371,7 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
       credit_usual_visits(meter, usual);
   }
   if (lasts) add_long_visit(log_.present(), open, /*goes_on=*/true);
-  const bool works = log_.purpose().activity != Activity::kCall;
+  const bool works = !log_.purpose().is_call();
   slept_before_ns_ = works && !lasts ? std::min(idleness_.asleep_ns(), log_.present().ns()) : 0;
   next_visit_ = log_.count();
   credited_ns_ = works ? log_.present().begin_ns : log_.now_ns();

@@ -26,10 +26,11 @@ class WorkProfile {
     Stretch* stretch = nullptr;
     Spell present{};
     Spell past{};
+    LongVisits long_visits{};
     Evidence early{};  // The samples of a usual visit that were taken while it went on.
     double early_behind_ns = 0;
 
-    bool is_call() const { return purpose.activity == Activity::kCall; }
+    bool is_call() const { return purpose.is_call(); }
   };
 
   // It goes on from where an earlier agent had got.
@@ -60,6 +61,8 @@ class WorkProfile {
   int64_t credited_before_ns() const { return credited_before_ns_; }  // At the look before.
   // Sleep since the look before that seems to lie in a new place.
   double moved_sleep_ns() const { return moved_sleep_ns_; }
+  // How long it has slept in long visits since then.
+  double sleep_in_long_ns() const { return sleep_in_long_ * idleness_.asleep_at_work_ns(); }
   const SampledTime& sampled() const { return sampled_; }
 
  private:
@@ -76,9 +79,10 @@ class WorkProfile {
   Span new_part_of(Span visit) const;
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
-  // The first of this look's usual visits that holds other functions, though it lasts as long. Then
-  // `own` has them all.
-  std::optional<size_t> find_new_work(uint16_t meter, std::vector<Span>& own);
+  // Where this look's usual visits begin to hold other functions. Then `own` has them all.
+  std::optional<Span> find_new_work(uint16_t meter, std::vector<Span>& own);
+  // Gives that time, in which the present spell began, to neither it nor the one before.
+  void leave_unplaced(Use& use, Span change);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged);
 
   const PathFile& file_;

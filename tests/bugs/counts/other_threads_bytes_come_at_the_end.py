@@ -3,7 +3,7 @@
 
 Promise: C4 and C2, a window has what was counted in it.
 Trigger: the main thread only waits for the one that sends. In the control it sends itself.
-Cause: only the recording thread may write to the ring, and it books others' bytes in its own calls.
+Cause: only the recording thread may write to the ring, and it booked others' bytes only in its own calls.
 """
 # cores: shared
 from lib.exact_sums import lines, require_no_gap

@@ -3,7 +3,7 @@
 
 Promise: M8, and a function's time lies within its stated error.
 Trigger: plain use: the audit's program 5055. The control is one whose functions are regions of its own.
-Cause: such visits have few peeks and samples each.
+Cause: peeks began only once a visit was long, so they missed its first function.
 """
 # cores: own
 import re

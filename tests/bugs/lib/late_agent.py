@@ -1,4 +1,4 @@
-"""A short MPI program whose two functions call MPI through one routine, while its tracer is paused."""
+"""Short MPI programs whose functions call MPI through one routine, while the tracer is paused."""
 import contextlib
 import os
 import signal
@@ -8,17 +8,22 @@ from pathlib import Path
 from lib.case import require
 from lib.programs import CONTROL, LAGGARD, build, give_up, mpirun, seconds, show
 
-PROGRAM = r"""
+HEAD = r"""
 #include <mpi.h>
 #define APART __attribute__((noipa))
+"""
+TWO_FUNCTIONS = r"""
 APART void sum_up(void) { MPI_Barrier(MPI_COMM_WORLD); __asm__ volatile(""); }
 APART void ocean(void) { sum_up(); usleep(30000); sum_up(); __asm__ volatile(""); }
 APART void land(void) { sum_up(); usleep(30000); sum_up(); __asm__ volatile(""); }
+#define model() for (int round = 0; round < 50; ++round) ocean(), land()
+"""
+MAIN = r"""
 int main(void) {
   fclose(fopen("ready", "w"));
   while (access("go", F_OK)) usleep(10000);
   MPI_Init(0, 0);
-  for (int round = 0; round < 50; ++round) ocean(), land();
+  model();
   fclose(fopen("done", "w"));
   MPI_Finalize();
 }"""
@@ -38,10 +43,10 @@ def pause_tracers_below(pid):
     return paused
 
 
-def seconds_of_functions():
-    """Those of main, ocean and land. The last two take 1.5 s each. The control is not paused."""
-    build(PROGRAM)
-    command = [LAGGARD, "run", "--out", "t.lag", "--", *mpirun(1), "./app"]
+def trace_with_a_late_agent(model, ranks, *flags):
+    """`model` is C text that defines `model()`. Returns rank 0's seconds. The control is not paused."""
+    build(HEAD + model + MAIN, *flags)
+    command = [LAGGARD, "run", "--out", "t.lag", "--", *mpirun(ranks), "./app"]
     with subprocess.Popen(command, stdin=subprocess.DEVNULL) as job:
         require(Path("ready").exists, 60, "the program's start")
         paused = [] if CONTROL else pause_tracers_below(job.pid)
@@ -52,6 +57,11 @@ def seconds_of_functions():
                 os.kill(pid, signal.SIGCONT)
     if job.returncode or not os.path.exists("t.lag"):
         give_up("no trace")
-    show(sums := seconds(0))
+    return seconds(0)
+
+
+def seconds_of_functions():
+    """Those of main, ocean and land. The last two take 1.5 s each."""
+    show(sums := trace_with_a_late_agent(TWO_FUNCTIONS, 1))
     return [sum(value for (name, kind), value in sums.items() if name.startswith(function) and kind == "work")
             for function in ("main", "ocean", "land")]

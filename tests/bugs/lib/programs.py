@@ -107,6 +107,16 @@ def of_kind(sums, kind):
     return sum(value for (_, its), value in sums.items() if its == kind)
 
 
+def judge_kinds(sums, true_work, true_wait, most_undecided, slack):
+    """Neither work nor waiting may pass its truth, each must reach it with the undecided time, and that is limited."""
+    work, wait, undecided = (of_kind(sums, kind) for kind in ("work", "wait", "undecided"))
+    holds = all(came - slack <= true <= came + undecided + slack
+                for came, true in [(work, true_work), (wait, true_wait)])
+    verdict(holds and undecided <= most_undecided + slack,
+            f"{true_work:.2f} s of work and {true_wait:.2f} s of waiting, or up to {most_undecided:.2f} s undecided",
+            f"{work:.2f} s, {wait:.2f} s and {undecided:.2f} s")
+
+
 def show(sums):
     for (region, kind), value in sums.most_common(8):
         print(f"  {value:7.3f} s  {kind}  {region}")

@@ -2,8 +2,9 @@
 """In ticks, a loop of polls that rests for seconds in a timed wait is saved as work.
 
 Trigger: plain use. A rank polls, and rests for 12 s in `sem_timedwait`, twice. CONTROL=1 rests for 4 ms at a time.
+Only its end shows that a timed wait ran out. So the ticks that are saved before that must be undecided.
 """
-from lib.programs import CONTROL, build, mpirun, of_kind, run, seconds, show, verdict
+from lib.programs import CONTROL, build, judge_kinds, mpirun, run, seconds, show
 
 build(
     r"""
@@ -23,5 +24,4 @@ int main(int c, char** v) {
 )
 print(run([*mpirun(1), "./app", "4" if CONTROL else "12000"], LAGGARD_WINDOWS="clock").stderr)
 show(sums := seconds(0))
-wait = of_kind(sums, "wait")
-verdict(wait > 18, "about 24 s of waiting", f"{wait:.1f} s")
+judge_kinds(sums, 0, 24, most_undecided=0 if CONTROL else 19, slack=0.5)

@@ -3,12 +3,12 @@
 
 Promise: M3, independent I/O is work.
 Trigger: that call, for a message that has long arrived. The control waits for each request by itself.
-Cause: the call's time cannot be divided without changing the calls that MPI gets.
+The call's time cannot be divided without changing the calls that MPI gets. So it must be undecided.
 """
 import os
 
 os.environ["MPI"] = "openmpi"  # MPICH may write before MPI_File_iwrite_at returns.
-from lib.programs import CONTROL, build, figures, mpirun, run, seconds, show, verdict  # noqa: E402
+from lib.programs import CONTROL, build, figures, mpirun, of_kind, run, seconds, show, verdict  # noqa: E402
 
 build(r"""
 #include <mpi.h>
@@ -37,4 +37,7 @@ int main(int argc, char** argv) {
 wrote = figures(run([*mpirun(2), "./app"]).stdout)["wrote"]
 show(sums := seconds(0))
 waited = sum(value for (name, kind), value in sums.items() if kind == "wait" and name.startswith("MPI_Wait"))
-verdict(waited < 0.3 * wrote, f"rank 0's {wrote:.2f} s of output as work", f"{waited:.2f} s of it as a wait")
+undecided = of_kind(sums, "undecided")
+is_whole = undecided < 0.01 * wrote if CONTROL else 0.7 * wrote < undecided < 1.02 * wrote
+verdict(waited < 0.3 * wrote and is_whole, f"rank 0's {wrote:.2f} s of output as {'work' if CONTROL else 'undecided'}",
+        f"{waited:.2f} s of it as a wait, and {undecided:.2f} s undecided")

@@ -4,6 +4,7 @@
 Trigger: plain use. In each step another thread waits twice in MPI. The main thread computes through the first wait, and
 spins at OpenMP's barrier through the second. CONTROL=1 leaves the first out.
 """
+from lib.communication_threads import error_of
 from lib.programs import CONTROL, build, figures, mpirun, of_kind, run, seconds, show, verdict
 
 build(
@@ -33,4 +34,6 @@ done = run([*mpirun(2), "./app", str(int(not CONTROL))])
 print(done.stderr)
 show(sums := seconds(0))
 waited, saved = figures(done.stdout)["waited"], of_kind(sums, "wait")
-verdict(saved > 0.6 * waited, f"{waited:.2f} s of waiting on rank 0", f"{saved:.2f} s")
+error = error_of(*(name for name, kind in sums if kind == "wait"))
+verdict(saved > 0.6 * waited and abs(saved - waited) < error + 0.1 * waited, f"{waited:.2f} s of waiting on rank 0",
+        f"{saved:.2f} s, give or take {error:.2f} s")
