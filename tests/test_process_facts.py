@@ -94,8 +94,13 @@ def test_regions_past_the_limit_in_the_middle_of_a_block_cost_no_window(laggard,
     assert laggard.json("slowest", "t.lag", "--total", "--steps", 39)[0]["ns"] == [20_250_000_000] * 4
 
 
-def test_the_trace_of_a_crash_says_where_the_rank_died(laggard, program):
-    info = info_of(laggard, as_ranks(program, 4), "crash")
+def test_the_trace_of_a_crash_says_where_the_rank_died(laggard, program, wait_until):
+    process = start(laggard, as_ranks(program, 4), "crash")
+    # The kernel tells a signal only to a tracer that has found the process.
+    wait_until(lambda: ("running", "advect") in places_now(laggard))
+    (laggard.folder / "go_on").touch()
+    laggard.finish(process, status=None)
+    info = laggard.json("info", "t.lag")[0]
     assert places_of(info) == {("dead", "advect"): [2], ("finished", None): [0, 1, 3]}
     assert "rank 2 died in advect" in laggard("report", "t.lag").stdout.lower()
     assert laggard.json("report", "t.lag")[0]["deaths"] == info["deaths"] != []

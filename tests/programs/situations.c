@@ -61,6 +61,7 @@ static void take_step(int rank, int step) {
   if (is("stop") && rank == 3) be_stopped();
   if (is("crash") && rank == 2) {
     laggard_begin(laggard_region("advect", LAGGARD_WORK));
+    while (access("go_on", F_OK) != 0) usleep(10000);
     raise(SIGKILL);
   }
 }
