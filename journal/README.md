@@ -20,6 +20,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [clock-windows](clock-windows.md): The clock cuts windows where steps are absent or unequal.
 - [one-grid](one-grid.md): Ticks take their phase from the calendar, and one rule gives their length.
 - [steps-or-ticks](steps-or-ticks.md): The choice is a pure function of what the rings say, and a hang gets a note.
+- [known-ends](known-ends.md): An end keeps everything, and a process has died only if its status says so.
+- [clock-error](clock-error.md): Each ring keeps the error of its reading of the run's clock, and the trace states the largest.
 - [ring-layout](ring-layout.md): All that a call touches lies in one page, and only one version is live.
 - [many-regions](many-regions.md): A ring takes memory as regions are named, and a step visits only those that it entered.
 - [counts](counts.md): A count is summed like a time, and is predicted from the times.

@@ -11,7 +11,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
-- [count_goes_to_the_tick_before](count_goes_to_the_tick_before.md): A count can be saved a tick early where a host's clock lay apart.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_in_ticks_takes_periodic_output_for_noise](diff_in_ticks_takes_periodic_output_for_noise.md): In ticks, `diff` takes a program's periodic output for noise, and misses a real gain.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
@@ -29,7 +28,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
-- [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
@@ -58,15 +56,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
-- [step_that_ends_while_its_agent_stops_is_not_sealed](step_that_ends_while_its_agent_stops_is_not_sealed.md): A long step that ends while its agent stops is not sealed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [suspended_ranks_of_mpich_lose_their_last_steps](suspended_ranks_of_mpich_lose_their_last_steps.md): A suspended job of MPICH loses its last second of steps.
 - [tracer_makes_a_removed_folder_again](tracer_makes_a_removed_folder_again.md): The tracer makes a folder again that the job has removed.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
-- [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
 
 ## Saved data: stores, `close` and salvage
@@ -233,6 +228,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [status_prints_nothing_while_disks_hang](status_prints_nothing_while_disks_hang.md): While two stores' disks hang, `status --run NAME` prints nothing on standard output, with or without `--json`.
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
 - [status_says_hanging_disks_can_save](status_says_hanging_disks_can_save.md): `status` and `runs` showed no problem while two stores' disks hung.
+- [step_that_ends_while_its_agent_stops_is_not_sealed](step_that_ends_while_its_agent_stops_is_not_sealed.md): A long step that ends while its agent stops is not sealed.
 - [stopping_agent_seals_nothing_of_running_ranks](stopping_agent_seals_nothing_of_running_ranks.md): An agent that gets SIGTERM in an outage leaves without the whole steps of ranks that still run, with status 0 and no word.
 - [stopping_agent_seals_nothing_of_stepless_ranks](stopping_agent_seals_nothing_of_stepless_ranks.md): A stopping agent seals nothing of a rank without steps, and exits with 0.
 - [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
@@ -615,6 +611,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [status_calls_a_finished_launch_stuck](status_calls_a_finished_launch_stuck.md): `status` calls a job's finished launch stuck.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
+- [suspended_ranks_of_mpich_lose_their_last_steps](suspended_ranks_of_mpich_lose_their_last_steps.md): A suspended job of MPICH loses its last second of steps.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
 - [system_limit_on_tls_stops_all_tracing](system_limit_on_tls_stops_all_tracing.md): System limit on TLS stops all tracing.
@@ -635,6 +632,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
 - [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
+- [underscore_exit_0_is_a_death](underscore_exit_0_is_a_death.md): A process that leaves by `_exit(0)` is said to have died.
 - [unknown_name_of_a_master_splits_its_job](unknown_name_of_a_master_splits_its_job.md): A master's name that only the ranks' hosts knew split one job, or got two refused.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
@@ -664,6 +662,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
 - [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
+- [count_goes_to_the_tick_before](count_goes_to_the_tick_before.md): A count can be saved a tick early where a host's clock lay apart.
 - [count_in_a_tail_is_dropped](count_in_a_tail_is_dropped.md): Count in a tail is dropped.
 - [count_lists_shrink_after_ranks_end](count_lists_shrink_after_ranks_end.md): Count lists shrink after ranks end.
 - [count_moves_time_to_another_function](count_moves_time_to_another_function.md): Count moves time to another function.
@@ -695,6 +694,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_rank_died_in_main](killed_rank_died_in_main.md): A rank that was killed in a long function had sometimes "died in main".
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
 - [large_count_halves_the_ring](large_count_halves_the_ring.md): Large count halves the ring.
+- [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
 - [last_seconds_on_a_shared_core_go_to_main](last_seconds_on_a_shared_core_go_to_main.md): On a shared core, part of a program's last function was saved as `main`.
 - [last_stretch_before_exit_gets_wrong_function](last_stretch_before_exit_gets_wrong_function.md): If an exit handler called MPI_Finalize, the end of the last function got another's name.
