@@ -61,9 +61,10 @@ We thought that only a wide block with no room lost its worst stall. A test show
 | The writer keeps the one with most excess, and searches wide blocks in parts of 192 steps | 48 | 48 | 45 | 41 | 41 |
 | The reader takes a spell that tops the exact slowest on both sides | 48 | 48 | 46 | 43 | 44 |
 | Its sides leave out the windows that hold the spell | 48 | 48 | 46 | 47 | 48 |
+| It must top their median slowest, and not their upper quartile, which brief stalls raise | 48 | 48 | 48 | 48 | 48 |
 
 A block's room goes to brief stalls first, since a spell's claim is divided by the square of its length. That stays, but the worst is kept beside them, and a wide block counts it among the bytes that must fit.
-Some blocks of the tightest budget are therefore twice as wide. A wide block's search reads each step 1.6 times, against 1.3. Of the three misses, one crosses a block's edge. The other two fill a window of their own, and we did not trace them.
+Some blocks of the tightest budget are therefore twice as wide. A wide block's search reads each step 1.6 times, against 1.3. The last row adds no episode to `tidewater`, `front` or `hotspots` on 32,768 ranks, where only the lists judge.
 
 ## The noise of `diff`
 
@@ -90,4 +91,6 @@ Splitting the steps into two kinds by length was not built. It would also split 
 | A hang after the last step was shown by that step, in which the hung rank was the quicker | The viewer shows where the ranks were |
 | The card on rebalancing gave one figure | It gives the report's range |
 | One group's saving ignored the others | It ends at the work of the busiest other group, and the group's own gain is told beside it |
+| "Others waited" was a rank's lead, though nobody need wait for all of it | It is "Over the mean" |
+| Undecided time was among the waits of `diff`, and among the viewer's imbalance times | It is named |
 | Python scripts were told apart by name | Also by their first 4 kB. The folder would split copies that are staged on each host |

@@ -128,3 +128,10 @@ def test_the_card_on_rebalancing_gives_the_range_that_the_report_does(laggard, p
     with serving(laggard, "view", samples / "moving.lag") as viewer:
         assert most > least + 1
         assert f"probably save {least}–{most}%" in page.open(viewer.url).text(".rebalancing summary")
+
+
+def test_time_that_cannot_be_placed_or_classified_is_marked_among_the_regions(laggard, page, samples):
+    with serving(laggard, "view", samples / "unplaced.lag") as viewer:
+        page.open(viewer.url)
+        assert [page.texts(f"#regions [data-key='{region}'] .detail") for region in range(3)] == [
+            ["or inside it"], [], ["undecided"]]

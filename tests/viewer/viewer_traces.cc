@@ -276,6 +276,21 @@ void write_looped(const std::filesystem::path& path) {
       .write(path);
 }
 
+// Samples left rank 1's extra time with `main`, and some time is neither work nor waiting for sure.
+void write_unplaced(const std::filesystem::path& path) {
+  Grid grid(8, 3, {0, 3});
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    grid.line(step, 0)[1] = 10'000'000;
+    std::ranges::fill(grid.line(step, 1), 100'000'000);
+    std::ranges::fill(grid.line(step, 2), 5'000'000);
+  }
+  const Region main = {.name = "main", .sampling_error_ns = 90'000'000};
+  query::TraceBuilder({.ranks = 3})
+      .add_steps({main, {.name = "solve", .parent = "main"}, undecided_region("poll")}, grid)
+      .end()
+      .write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
@@ -287,6 +302,7 @@ void write_samples(const std::filesystem::path& folder) {
   write_rungs(folder / "rungs_of_few.lag", 8, false);
   write_ending(folder / "ending.lag");
   write_hung(folder / "hung.lag");
+  write_unplaced(folder / "unplaced.lag");
   write_looped(folder / "looped.lag");
   write_stopped(folder / "stopped.lag");
   write_moving(folder / "moving.lag", false);

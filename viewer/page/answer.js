@@ -10,7 +10,7 @@ import { showFinding, showRanks } from "./moves.js";
 const LEAST_PART = 0.0005; // Of the wall time. A smaller one is not worth its line.
 
 /** A range, where the trace cannot fix the figure.
- * @param {Omit<Part, "part" | "label">} figure @param {number} wall_ns */
+ * @param {Omit<Part, "part" | "label" | "estimate">} figure @param {number} wall_ns */
 function shareText({ ns, least_ns, most_ns }, wall_ns) {
   const [least, most] = [least_ns, most_ns].map((end) => Math.round((100 * end) / wall_ns));
   return most - least > 1 ? `${least}–${most}%` : percent(ns / wall_ns);
@@ -25,7 +25,7 @@ function account({ wall_ns, account }) {
       const piece = bar.appendChild(element("span", `part ${part.part}`));
       piece.style.flexGrow = String(part.ns / wall_ns);
       const name = element("span", `name key part ${part.part}`, part.label);
-      return row(name, duration(part.ns), shareText(part, wall_ns));
+      return row(name, (part.estimate ? "~" : "") + duration(part.ns), shareText(part, wall_ns));
     });
   const title = element(
     "h2",
@@ -48,7 +48,7 @@ function findings(model, { findings, wall_ns }) {
     const line = entry({
       key: String(index),
       name: title,
-      detail: duration(lost_ns),
+      detail: `~${duration(lost_ns)}`,
       value: shareText({ ns: lost_ns, least_ns, most_ns }, wall_ns),
       below: withoutTitle(text, title),
       share: 0,

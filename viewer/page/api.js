@@ -38,7 +38,8 @@
  *            regions: Share[], problem: string}} Profile
  * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number,
  *            ns: number, usual_ns: number, elsewhere_ns: number, exact: boolean}} Episode
- * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
+ * @typedef {{part: string, label: string, estimate: boolean, ns: number, least_ns: number,
+ *            most_ns: number}} Part
  * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
  * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
  *            lost_ns: number, least_ns: number, most_ns: number, after_steps: boolean,

@@ -136,3 +136,6 @@ export function setTexts(texts) {
     if (byId(id).textContent !== text) byId(id).textContent = text;
   }
 }
+
+/** What stands beside a region that is not work. @param {string | undefined} kind */
+export const kindText = (kind) => (kind === "wait" ? "waited" : kind === "undecided" ? kind : "");

@@ -295,6 +295,18 @@ export class Model {
     return this.regionName(region) + (elsewhere_ns > 0 ? " and others" : "");
   }
 
+  /** Whether so much of a sampled function's time may all be that of the functions which it calls.
+   * @param {?number} region @param {number} ns */
+  mayLieInside(region, ns) {
+    const { regions } = this.run;
+    return (
+      regions[region ?? -1]?.kind === "work" &&
+      this.isSampled(region) &&
+      ns <= regions[region ?? -1].sampling_error_ns &&
+      regions.some(({ parent, kind }) => parent === region && kind === "work")
+    );
+  }
+
   /** Whether its times are from samples. @param {?number} region */
   isSampled(region) {
     return Boolean(this.run.regions[region ?? -1]?.sampling_error_ns);

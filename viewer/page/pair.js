@@ -7,7 +7,7 @@ import { fidelity, holdCaptionHeights, runFacts } from "./captions.js";
 import { showBanners, showChartCaptions } from "./captions.js";
 import { drawImbalance, drawLengths } from "./charts.js";
 import { Feed } from "./feed.js";
-import { byId, duration, element, setTexts, signedDuration } from "./format.js";
+import { byId, duration, element, kindText, setTexts, signedDuration } from "./format.js";
 import { drawHeatmap, scaleOf, showLegend } from "./heatmap.js";
 import { MEASURES } from "./link.js";
 import { entry, fill, heading, note } from "./lists.js";
@@ -163,7 +163,7 @@ function changes() {
     const line = entry({
       key: `region ${name}`,
       name,
-      detail: [kind === "wait" ? "waited" : "", inside].filter(Boolean).join(", "),
+      detail: [kindText(kind), inside].filter(Boolean).join(", "),
       value: signedDuration(b - a) + (doubtful ? " ?" : ""),
       below: `${duration(a)} → ${duration(b)}`,
       share: Math.abs(b - a) / most,

@@ -3,7 +3,7 @@
 
 import { coverage } from "./answer.js";
 import { clock, counted, duration, element, figure, less, percent } from "./format.js";
-import { range, signedDuration, whole } from "./format.js";
+import { kindText, range, signedDuration, whole } from "./format.js";
 import { entry, fill, heading, note, row } from "./lists.js";
 import { select, showEpisode, showRanks, showSteps } from "./moves.js";
 import { describeStall } from "./probe.js";
@@ -99,7 +99,7 @@ function profileList(model) {
       ...share,
       over: share.ns - share.peers_ns,
       pictured: share.region === model.view.region,
-      wait: model.run.regions[share.region].kind === "wait",
+      wait: model.run.regions[share.region].kind !== "work",
     }))
     .sort((a, b) => +b.pictured - +a.pictured || +a.wait - +b.wait || b.over - a.over);
   const most = Math.max(...shares.map(({ over }) => Math.abs(over)));
@@ -108,7 +108,7 @@ function profileList(model) {
     const line = entry({
       key: String(region),
       name: model.regionName(region),
-      detail: wait ? "waited" : "",
+      detail: kindText(model.run.regions[region].kind),
       value: peers ? signedDuration(over) : "",
       below: figure(share.ns, share.error_ns) + (peers ? `, against ${duration(peers_ns)}` : ""),
       share: over / most,

@@ -1,6 +1,6 @@
 // The list of regions: work and then waits, or the tree where regions nest. The worst come first.
 
-import { byId, counted, duration, element, less, percent } from "./format.js";
+import { byId, counted, duration, element, kindText, less, percent } from "./format.js";
 import { entry, fill, heading, note } from "./lists.js";
 
 /** @import {Model} from "./model.js" */
@@ -87,7 +87,7 @@ function regionList(model) {
   const listed = regionsInOrder(model);
   const nested = regions.some(({ parent }) => parent !== null);
   /** @param {?number} region */
-  const isWait = (region) => region !== null && regions[region].kind === "wait";
+  const isWait = (region) => region !== null && regions[region].kind !== "work";
   const [mostWork, mostWait] = [false, true].map((wait) =>
     Math.max(
       ...[null, ...regions.keys()].map((r) => (isWait(r) === wait ? figureOf(model, r) : 0)),
@@ -101,7 +101,11 @@ function regionList(model) {
     const line = entry({
       key: String(region),
       name,
-      detail: nested && isWait(region) ? "waited" : "",
+      detail: model.mayLieInside(region, ns)
+        ? "or inside it"
+        : nested || regions[region ?? -1]?.kind === "undecided"
+          ? kindText(regions[region ?? -1]?.kind)
+          : "",
       value: Number.isNaN(ns) ? "–" : (below && "about ") + duration(ns),
       below,
       share: ns / (isWait(region) ? mostWait : mostWork),

@@ -315,6 +315,14 @@ TEST(Diff, TimeThatOnlyChangedItsNameIsNoChange) {
   }
 }
 
+TEST(Diff, UndecidedTimeIsNotCalledWaiting) {
+  std::vector<Region> regions = Model::regions();
+  regions[Model::kWait] = undecided_region("poll (undecided)");
+  const query::Trace trace = trace_of(kCalm.grid(), {}, format::End::FINISHED, regions);
+  EXPECT_THAT(to_terminal(to_document(compare(trace, trace), 3), nullptr),
+              HasSubstr("Waits or undecided"));
+}
+
 TEST(Diff, RefusesAnEmptyRun) {
   EXPECT_THROW(
       compare(trace_of(kCalm.grid()), query::TraceBuilder({.ranks = 4}).add_gap(9).end().open()),

@@ -60,7 +60,8 @@ Section totals_section(const Comparison& comparison) {
   const Pair waits = both(comparison, [](const RunProfile& run) {
     return std::round(run.total_ns(run.all_regions) - run.total_ns(run.work));
   });
-  if (waits[0] + waits[1] > 0) add("  Waits", waits);
+  const bool is_undecided = comparison.runs[0].has_undecided || comparison.runs[1].has_undecided;
+  if (waits[0] + waits[1] > 0) add(is_undecided ? "  Waits or undecided" : "  Waits", waits);
   const Pair outside = comparison.outside.ns;
   if (std::max(outside[0], outside[1]) > comparison.total.noise_ns) add("  In no region", outside);
   const Pair after = comparison.after_steps.ns;

@@ -234,6 +234,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     gaps.push_back(std::move(folding));
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
     has_waits |= by_column[column].among_running.max_ns > 0;
+  has_undecided = std::ranges::any_of(trace.regions(), &Region::is_undecided);
   if (!only && trace.groups().size() > 1)
     leave_out_other_groups(trace, selected, unreadable, by_column);
   if (reaches_end && !cut_short && selection.steps.count > selected.count)

@@ -76,7 +76,8 @@ struct RunProfile {
   int64_t label_stride = 0;  // By how much the label usually rises from one step to the next.
   bool has_wall_clock = false;
   bool has_waits = false;
-  bool counts_steps = true;  // If not, the clock cut some of them.
+  bool has_undecided = false;  // Such time is among the waits.
+  bool counts_steps = true;    // If not, the clock cut some of them.
   bool reaches_end = false;
   bool cut_short = false;  // The selection reaches the end of a run that did not finish.
   bool coarse = false;     // Some rows are whole windows, whose slowest times are too low.

@@ -135,6 +135,7 @@ std::string waiting_text(const Report& report) {
       places.push_back(
           fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
   }
+  if (places.size() < waits.size()) places.emplace_back("and less elsewhere");
   return fmt::format("Processes waited for {} of the run: {}.",
                      percent_text(report.share_of_run(sum(mapped(waits, mean_ns)))),
                      fmt::join(places, ", "));

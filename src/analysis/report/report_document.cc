@@ -116,8 +116,9 @@ Section stalls(const Report& report, size_t rows) {
     if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
   }
   const Table table = episode_table(report.trace, apart, rows, report.grid);
+  if (table.rows.empty()) return {};
   return {"Worst stalls" + cut_text(table.rows.size(), report.stragglers.episodes.size()),
-          {},
+          {"The last two columns are estimates, and so is a time marked ~."},
           table,
           3};
 }
@@ -220,7 +221,7 @@ Section culprits(const Report& report, size_t rows) {
   Section section = {
       "Who was the slowest",
       {},
-      {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Most of all in"},
+      {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Over the mean", "Most of all in"},
        "><>><"},
       4};
   const auto share = [&](const Culprit& of) {

@@ -192,6 +192,7 @@ void add_answer(const Report& report, Json& json) {
   json["account"] = array_of(parts_of(report), [](const AccountPart& part) {
     return Json{{"part", part.name},
                 {"label", part.label},
+                {"estimate", part.is_estimate},
                 {"ns", std::round(part.ns)},
                 {"least_ns", std::round(part.least_ns)},
                 {"most_ns", std::round(part.most_ns)}};

@@ -127,7 +127,7 @@ bool Digests::uphold(const Spell& spell, StepRange steps) const {
       steps.first >= block.first + kBriefSteps && steps.end() + kBriefSteps <= block.end())
     return true;
   const auto tops = [&](StepRange side) {
-    const double slowest_ns = usual_peak(side, spell.column, 0.75).slowest_ns;
+    const double slowest_ns = usual_peak(side, spell.column, 0.5).slowest_ns;
     return slowest_ns > 0 && spell.per_step(spell.ns) >= kLeastRise * slowest_ns;
   };
   // The list of a window that holds the spell says nothing of the steps beside it.
