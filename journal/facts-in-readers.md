@@ -61,10 +61,10 @@ We thought that only a wide block with no room lost its worst stall. A test show
 | The writer keeps the one with most excess, and searches wide blocks in parts of 192 steps | 48 | 48 | 45 | 41 | 41 |
 | The reader takes a spell that tops the exact slowest on both sides | 48 | 48 | 46 | 43 | 44 |
 | Its sides leave out the windows that hold the spell | 48 | 48 | 46 | 47 | 48 |
-| It must top their median slowest, and not their upper quartile, which brief stalls raise | 48 | 48 | 48 | 48 | 48 |
+| It must top the slowest of their median step, and not their upper quartile, which brief stalls raise | 48 | 48 | 48 | 48 | 48 |
 
 A block's room goes to brief stalls first, since a spell's claim is divided by the square of its length. That stays, but the worst is kept beside them, and a wide block counts it among the bytes that must fit.
-Some blocks of the tightest budget are therefore twice as wide. A wide block's search reads each step 1.6 times, against 1.3. The last row adds no episode to `tidewater`, `front` or `hotspots` on 32,768 ranks, where only the lists judge.
+Some blocks of the tightest budget are therefore twice as wide. A wide block's search reads each step 1.6 times, against 1.3. The median of the windows, whatever their widths, listed a passing load in one of the oracle's kept runs. The last row adds no episode to `tidewater`, `front` or `hotspots` on 32,768 ranks, where only the lists judge.
 
 ## The noise of `diff`
 

@@ -92,7 +92,8 @@ Digests::Peak Digests::usual_peak(StepRange steps, size_t column, double share) 
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     if (!has(block)) continue;
     for (size_t plane = 0; const Peak& peak : at(block).columns[column].peaks) {
-      if (at(block).planes[plane++].overlaps(steps) && peak.mean_ns > 0) peaks.push_back(peak);
+      const uint64_t count = at(block).planes[plane++].within(steps).count;
+      if (peak.mean_ns > 0) peaks.insert(peaks.end(), count, peak);
     }
   }
   return quantile(std::move(peaks), share);

@@ -351,7 +351,7 @@ class GroupSearch {
           [&](size_t of) {
             return planes_[of].per_step(planes_[of].tally(spell.column).max_ns());
           });
-      if (slowest_ns.empty() || spell.per_step(spell.ns) < kLikeness * quantile(slowest_ns, 0.5))
+      if (slowest_ns.empty() || spell.per_step(spell.ns) < kLikeness * quantile(slowest_ns, 0.75))
         return false;
     }
     return true;
