@@ -86,6 +86,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [two-broken-links](two-broken-links.md): Two broken links stopped saving.
 - [unread-is-not-absent](unread-is-not-absent.md): Unread is not absent.
 - [whose-rows](whose-rows.md): Whose rows they are.
+- [proof-of-a-run](proof-of-a-run.md): Rows join a run only with proof, and the others are kept.
+- [lost-hosts](lost-hosts.md): Once a host is proven gone, the others' later steps are saved.
 
 ## Launching
 

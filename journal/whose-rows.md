@@ -19,4 +19,4 @@ At first it waited 10 s from its own arrival. A seed of the simulation showed a 
 That still mistook a retry whose host was over 5 s late. Calendars cannot say which came first, but [the age of a segment on the stores can](bugs/retry_with_a_late_host_takes_old_rows.md).
 An identity proves nothing either before a step is saved, since [a retry inherits it](bugs/retry_after_only_a_header_mixes_two_jobs.md).
 
-**Left.** A host that is later than the root can wait. Without a name for the launch, a host of this run that left before the others began writes the very same bytes.
+**Left.** A host that is later than the root can wait. Without a name for the launch, a host of this run that left before the others began writes the very same bytes. [Such rows are now refused and kept](proof-of-a-run.md).

@@ -7,6 +7,6 @@
 **Cause** The run goes on in a copy of its log, and a root needs the header. Only readers of files rebuilt that.
 
 **Fix** Salvage rebuilds it too, if the second record's link proves the result. It still warns of the folder's damage. With the second record
-damaged as well, the rows are still not saved, and stay.
+damaged as well, nothing proves those bytes. The file then keeps the damage, and the root gets the header as a reader would, from a later record's copy.
 
 **Test** `tests/bugs/salvage/damaged_first_record_stops_kept_rows.py`.

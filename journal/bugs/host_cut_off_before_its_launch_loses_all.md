@@ -9,7 +9,8 @@ not help.
 end, under another identity.
 
 **Fix** Whoever writes a trace from kept rows first takes in such hosts of the same job. They must have the launch's
-name and size, have begun within 10 s of it by the calendar, and hold just the ranks that it lacks. Rows that come after
-the trace is written, or with several hosts still missing, stay apart.
+name and size, have begun within 10 s of it by the calendar, and hold just the ranks that it lacks. `close` does the same, so
+the printed command also takes rows that come after the trace is written. While other hosts are missing no step can be whole, unless
+`close --gone` names those, and then it takes the stray rows too.
 
 **Test** `host_cut_off_before_its_launch_loses_all.py`, which failed before.

@@ -8,6 +8,6 @@ are right. Trigger: that job has the address of this run's absent second aggrega
 **Cause.** An agent learnt from any plan that came under its run's name.
 
 **Fix.** A plan has its header's digest of the aggregators. Once a role knows one, it drops every message with another.
-A role that has heard no plan yet still believes the first.
+Until then it goes by its own cluster file: see [proof of a run](../proof-of-a-run.md).
 
-**Test.** `tests/bugs/failover/namesakes_plan_frees_unsaved_rows.py`.
+**Test.** `tests/bugs/failover/namesakes_plan_frees_unsaved_rows.py` and `namesakes_plan_is_believed_if_it_comes_first.py`.

@@ -14,10 +14,9 @@ An age is the lesser of what the monotonic clock and the calendar say. With the 
 for their own segments, because a store's clock had jumped.
 
 Ranks may also run one after another, and a host of this very run would then have written the same bytes at the same
-time. So the segment is taken after all once a ring is half full, or 5 s before the deadline (900 s), or when the run is
-told to end. A retry whose host is later than that is still mistaken. To refuse the segment for good would lose all
-steps of such a run instead.
+time. So at first the segment was taken after all once a ring was half full, and a retry whose host was later than that was still
+mistaken. Now it is refused for good and stays, and a user whose ranks run in turn says so: see [proof of a run](../proof-of-a-run.md).
 
 **Test** `tests/bugs/salvage/retry_with_a_late_host_takes_old_rows.py`, and in the simulation
 `Segment.OfAnEarlierAttemptDoesNotStandInForALateHostWhateverTheCalendarsSay` and
-`Segment.FromBeforeTheLaunchIsTakenBeforeARingFillsOrTheRootGivesUp`.
+`Segment.OfAnEarlierAttemptIsNeverTakenAndStays`.

@@ -10,6 +10,6 @@ folder, which goes with its job. The trace was checked only at its first place.
 
 **Fix.** If no disk has room, a host keeps its rows inside its ring folder, which then stays, and the printed command names them. In `/dev/shm` the spare
 folder gets another name. If there is no room to save the kept rows, the trace is written without them, and `run` says what it lacks.
-Rows in a ring folder [outlast later runs](later_run_sweeps_kept_rows_away.md). If shared memory is full too, only the rings are left, which `close` cannot read.
+Rows in a ring folder [outlast later runs](later_run_sweeps_kept_rows_away.md). If shared memory is full too, only the rings are left. `close --rows` now takes their folder, and seals them itself.
 
-**Test.** `tests/bugs/salvage/rows_left_in_shared_memory_cannot_be_closed.py`.
+**Test.** `tests/bugs/salvage/rows_left_in_shared_memory_cannot_be_closed.py`, and `rings_alone_cannot_be_closed.py`.

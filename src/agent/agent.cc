@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "tree/wire/gone.h"
+
 namespace laggard::tree {
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
              std::unique_ptr<RingFinder> finder, KeepOnDisk keep_on_disk)
     : io_(io),
       cluster_(std::move(cluster)),
+      own_aggregators_(digest_of_own_aggregators(cluster_)),
       host_(std::move(host)),
       own_addresses_{cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor},
       finder_(std::move(finder)),
@@ -22,7 +25,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
 void Agent::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   sealing_.on_message(from, service, bytes);
   const auto message = open_message(service, bytes, cluster_.run);
-  if (!message || plan_.is_of_another_job(message->plan())) return;
+  if (!message || !may_follow(message->plan())) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   contacts_.hear_aggregator(*message, streams_);
   if (message->has_ledger()) remember_roll(message->ledger());
@@ -40,6 +43,21 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   }
   learn_own_address(from);
   if (message->has_credit()) take_credit(message->credit());
+}
+
+// A plan that names other aggregators than the cluster file may be a namesake's. But they may also
+// have been moved, which the plan's own rings prove, or this host may spell their addresses in
+// another way. So a plan that frees nothing is followed, once the run's own have had their time.
+bool Agent::may_follow(const wire::Plan& plan) const {
+  if (!plan_.is_of_another_job(plan, own_aggregators_)) return true;
+  if (plan_.wire().aggregators() != 0) return false;
+  const bool frees_nothing =
+      plan.released() == 0 && !plan.ended() && io_.now() - started_at_ >= kReconnection;
+  return std::ranges::any_of(newcomers_, [&](const Source& source) {
+    const RingStatus ring = source.ring->status();
+    return (plan.ranks() == 0 || plan.ranks() == ring.ranks) &&
+           (plan.has_opening() ? opens(plan.opening(), ring.opened_unix_ns) : frees_nothing);
+  });
 }
 
 void Agent::remember_roll(const format::Ledger& ledger) {
@@ -65,6 +83,7 @@ void Agent::on_tick() {
     if (has_other_hosts()) contacts_.open_spare_links(streams_);
   }
   look_for_plan();
+  if (io_.now() >= tell_of_boot_at_) tell_of_boot();
   sealing_.tend(newcomers_, streams_, leaving_);
 }
 
@@ -113,6 +132,9 @@ bool Agent::has_running_ranks() const {
 // While the run may go on, they must leave half of the ring to the steps that can still be saved.
 void Agent::release(Ring& ring) const {
   const wire::Plan& plan = plan_.wire();
+  if (!names_aggregators(plan, own_aggregators_) &&
+      !opens(plan.opening(), ring.status().opened_unix_ns))
+    return;  // Nothing proves that those steps are this ring's.
   if (keeps_rows(plan) && plan.saved_through() < plan.released()) {
     const RingStatus status = ring.status();
     const bool has_room =
@@ -157,14 +179,28 @@ void Agent::follow_plan(Plan::Change change) {
   for (auto& [tile, spare] : spares_) poll(tile, spare);
 }
 
+// Rings do not outlast a reboot, so a host that has one of this run has nothing to tell.
+void Agent::tell_of_boot() {
+  tell_of_boot_at_ = io_.now() + kSilence;
+  const auto has_own_ring = [](const auto& entry) {
+    return std::ranges::any_of(entry.second.sources,
+                               [](const Source& source) { return source.next_step != kNever; });
+  };
+  if (!plan_.has_tree() || plan_.ended() || std::ranges::any_of(streams_, has_own_ring)) return;
+  wire::Message message;
+  *message.mutable_ask()->add_gone() = word_of_reboot(host_, uptime_());
+  post(io_, cluster_.aggregators[plan_.wire().root()], cluster_.run, plan_, std::move(message));
+}
+
 void Agent::look_for_plan() {
   if (!contacts_.may_ask()) return;
-  contacts_.look_for_plan(
-      {.about_clock = doubts_clock(),
-       .holds_rings_back = holds_rings_back(),
-       .unsaved_for = io_.now() - block_sent_at_.value_or(io_.now()),
-       .ranks = newcomers_.empty() ? 0 : newcomers_.front().ring->status().ranks},
-      streams_);
+  const RingStatus first = newcomers_.empty() ? RingStatus{} : newcomers_.front().ring->status();
+  contacts_.look_for_plan({.about_clock = doubts_clock(),
+                           .holds_rings_back = holds_rings_back(),
+                           .unsaved_for = io_.now() - block_sent_at_.value_or(io_.now()),
+                           .ranks = first.ranks,
+                           .ring = first.opened_unix_ns},
+                          streams_);
 }
 
 }  // namespace laggard::tree

@@ -48,6 +48,13 @@ class Agent : public net::Node {
   // From now on, what it remembers of the roll outlasts it.
   void keep_roll_in(std::filesystem::path rings) { roll_folder_ = std::move(rings); }
 
+  // It can ask how long its host has been up. If that is since the run last heard a host of this
+  // name, the run goes on without that one's ranks.
+  void know_uptime(std::function<net::Time()> uptime) {
+    uptime_ = std::move(uptime);
+    tell_of_boot_at_ = io_.now() + kSilence;  // Its rings may be yet to be found.
+  }
+
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
@@ -68,11 +75,13 @@ class Agent : public net::Node {
     return plan_.clock().is_started(io_.now()) ? run_clock_ns() : 0;
   }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
+  bool may_follow(const wire::Plan& plan) const;
   void remember_roll(const format::Ledger& ledger);
   void follow_plan(Plan::Change change);
   void release(Ring& ring) const;
   void recut();
   void look_for_plan();
+  void tell_of_boot();
 
   // In discovery.cc.
   void find_rings();
@@ -98,6 +107,8 @@ class Agent : public net::Node {
 
   net::Io& io_;
   net::Cluster cluster_;
+  const uint32_t own_aggregators_;
+  const net::Time started_at_ = io_.now();
   const std::string host_;
   // As aggregators on this host would have them, but for the port.
   std::vector<net::Address> own_addresses_;
@@ -116,6 +127,8 @@ class Agent : public net::Node {
   uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.
   std::optional<net::Time> spare_links_due_at_;
+  std::function<net::Time()> uptime_;
+  net::Time tell_of_boot_at_ = net::kNoDeadline;
   uint64_t last_serial_;
   std::optional<net::Time> moved_at_;  // If tiles moved of late, and nothing has been saved since.
   std::optional<net::Time> block_sent_at_;  // Since then a leaf has had the next block's last row.

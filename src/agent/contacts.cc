@@ -76,6 +76,7 @@ void Contacts::look_for_plan(const Doubts& doubts, Streams& streams) {
   if (!lost) return;
   if (!streams.empty()) plan_.learn(plan_.roused(now));
   hello.set_ranks(doubts.ranks);
+  hello.set_ring(doubts.ring);
   ask_next(message);
 }
 

@@ -19,6 +19,7 @@ class Contacts {
     bool holds_rings_back = false;  // For that doubt.
     net::Time unsaved_for{};        // Since a leaf has had the next block's last row.
     uint32_t ranks = 0;             // Of a ring that has no tile yet.
+    int64_t ring = 0;               // Its incarnation.
   };
 
   Contacts(net::Io& io, const net::Cluster& cluster, Plan& plan);

@@ -262,8 +262,8 @@ void Agent::take_credit(const wire::Credit& credit) {
     Source& source = stream.sources[i];
     if (credit.next_steps(i) == kNever && source.next_step != kNever &&
         plan_.released() != kNever) {
-      spdlog::error("rank {} of '{}' is taken by an earlier launch", source.ring->status().rank,
-                    cluster_.run);
+      spdlog::error("rank {} of '{}' is taken by an earlier launch, or was said to be gone",
+                    source.ring->status().rank, cluster_.run);
     }
     source.next_step = credit.next_steps(i);
     source.is_done =

@@ -21,6 +21,7 @@
 #include "salvage/seal_host.h"
 #include "store/client.h"
 #include "store/remains.h"
+#include "tree/wire/gone.h"
 
 namespace laggard::cli {
 namespace {
@@ -154,6 +155,7 @@ int run_agent(const Flags& flags) {
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
   EndAwareAgent agent(loop, cluster, flags);
   agent.keep_roll_in(flags.rings);
+  agent.know_uptime(tree::own_uptime);
   std::ifstream rank_hosts(flags.rank_hosts);
   for (std::string rank, host;
        std::getline(rank_hosts, rank, ' ') && std::getline(rank_hosts, host);) {

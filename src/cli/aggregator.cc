@@ -54,6 +54,8 @@ void define(CLI::App& app, Flags& flags) {
             "Listen here instead of on its address in the cluster");
   add_value(app, "--rows", "DIR", flags.rows,
             "Where agents leave rows that no store took [RUN.rows, by the cluster file]");
+  app.add_flag("--take-earlier-rows", flags.settings.takes_earlier_rows,
+               "Rows that were sealed before the other ranks began are this run's too");
   add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
   app.add_option("--ranks-beside", flags.ranks_beside)->delimiter(',')->group("");  // From `run`.
   app.add_option("--heard-rows", flags.heard_rows)->group("");                      // Likewise.

@@ -1,6 +1,9 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ip/host_name.hpp>
+#include <random>
+
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "format/new_file.h"
@@ -8,10 +11,14 @@
 #include "launch/recording.h"
 #include "launch/stray_rows.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
+#include "query/selection.h"
 #include "salvage/completion.h"
+#include "salvage/seal_host.h"
 #include "salvage/wholeness.h"
 #include "store/client.h"
+#include "tree/wire/gone.h"
 
 namespace laggard::cli {
 namespace {
@@ -21,6 +28,9 @@ struct Flags {
   std::vector<std::filesystem::path> folders;
   std::vector<std::filesystem::path> rows;
   bool if_any = false;
+  bool takes_earlier_rows = false;
+  std::vector<std::string> gone_hosts;
+  std::string gone_ranks;
   std::filesystem::path out;
   ClusterFlags cluster;
 };
@@ -34,10 +44,43 @@ store::Closed close_on_stores(const Flags& flags) {
 
 void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n", text); }
 
+// If neither a disk nor shared memory had room for a copy, only the rings have the rows.
+salvage::KeptRows read_rows(std::vector<std::filesystem::path> folders) {
+  const auto has_rings = [](const std::filesystem::path& folder) {
+    return !watch_ring_folder(folder)->find_new().empty();
+  };
+  const std::vector<std::filesystem::path> ring_folders = filtered(folders, has_rings);
+  std::erase_if(folders,
+                [&](const auto& one) { return std::ranges::count(ring_folders, one) > 0; });
+  salvage::KeptRows rows(folders);
+  segment::Origin origin;
+  origin.set_host(boost::asio::ip::host_name());
+  const auto scratch = fmt::format("laggard-close-{:08x}", std::random_device()());
+  for (const std::filesystem::path& rings : ring_folders) {
+    rows.add(rows.hold(salvage::seal_ring_folder(rings, origin,
+                                                 std::filesystem::temp_directory_path() / scratch)),
+             rings);
+  }
+  return rows;
+}
+
+std::vector<tree::wire::Gone> word_on_hosts(const Flags& flags) {
+  std::vector<tree::wire::Gone> gone = mapped(flags.gone_hosts, [](const std::string& host) {
+    return tree::word_of_gone(host, {}, std::nullopt);
+  });
+  if (!flags.gone_ranks.empty())
+    gone.push_back(
+        tree::word_of_gone("", query::parse_ranks(flags.gone_ranks, kMaxRanks), std::nullopt));
+  return gone;
+}
+
 int complete(Flags flags) {
   using OnStores = salvage::Completed::OnStores;
-  salvage::KeptRows rows(flags.rows);
-  for (auto& [file, bytes] : launch::stray_rows_that_complete(flags.rows))
+  salvage::KeptRows rows = read_rows(flags.rows);
+  rows.take_word(flags.takes_earlier_rows, word_on_hosts(flags));
+  flags.if_any |= flags.rows.empty();
+  const bool may_lack_ranks = !rows.job().gone_hosts.empty();
+  for (auto& [file, bytes] : launch::stray_rows_that_complete(flags.rows, may_lack_ranks))
     rows.add(rows.hold(std::move(bytes)), file);
   if (!flags.if_any && rows.rings() == 0 && !rows.unread().empty())
     throw Error("{}", rows.unread());
@@ -100,7 +143,8 @@ int close(const Flags& given) {
   format::NewFile::remove_drafts_on_signal();
   spdlog::set_level(spdlog::level::off);  // Salvage runs a root, which logs each block.
   spdlog::cfg::load_env_levels();
-  if (!flags.rows.empty()) return complete(flags);
+  if (!flags.rows.empty() || flags.takes_earlier_rows || !word_on_hosts(flags).empty())
+    return complete(flags);
   const store::Closed closed =
       flags.folders.empty() ? close_on_stores(flags)
                             : salvage::close_from_folders(flags.folders, flags.run, flags.out);
@@ -133,8 +177,14 @@ void define(CLI::App& app, Flags& flags) {
             "A stopped store's folder; repeat it for each one left")
       ->needs(out);
   add_value(app, "--rows", "DIR", flags.rows,
-            "First save the rows that `laggard run` kept in this folder");
+            "First save the rows that were kept in this folder, or that its rings hold");
   app.add_flag("--if-any", flags.if_any, "Go on if no rows were kept")->needs("--rows");
+  add_value(
+      app, "--gone", "HOST", flags.gone_hosts,
+      "This host crashed as it fell silent, so save the others' later steps; may be repeated");
+  add_value(app, "--gone-ranks", "LIST", flags.gone_ranks, "The same by its ranks: 0-31,64");
+  app.add_flag("--take-earlier-rows", flags.takes_earlier_rows,
+               "Rows that were sealed before the other ranks began are this run's too");
   flags.cluster.add_to(app);
   app.footer(
       "Examples:\n"

@@ -78,6 +78,7 @@ Ledger ledger_at_the_end(const Ledger& ledger) {
 Ledger ledger_when_spent(const Ledger& ledger) {
   Ledger spent = ledger_at_the_end(ledger);
   spent.set_cut(ledger.cut());
+  spent.set_launch_is_open(ledger.launch_is_open());
   if (ledger.has_roll()) *spent.mutable_roll() = ledger.roll();
   if (ledger.has_footing()) *spent.mutable_footing() = ledger.footing();
   return spent;

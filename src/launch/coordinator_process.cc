@@ -14,6 +14,7 @@
 #include "launch/host/host_platform.h"
 #include "launch/kept_rows.h"
 #include "launch/launch_notes.h"
+#include "launch/node_watch.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/process/lifeline.h"
@@ -117,6 +118,7 @@ class CoordinatorProcess {
         if (number == SIGTERM) coordinator_.on_stop_request();
       }
       end_watch_.tend(coordinator_);
+      node_watch_.tend(coordinator_, loop_.now());
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
@@ -384,6 +386,7 @@ class CoordinatorProcess {
   Launchers launchers_;
   Coordinator coordinator_;
   EndWatch end_watch_;
+  NodeWatch node_watch_;
   std::optional<Process> answerer_;
   const net::Time started_at_ = loop_.now();
   net::Time next_look_at_secret_ = started_at_ + kProbe;

@@ -115,7 +115,8 @@ int fit_of(const Head& stray, const Head& own) {
 
 }  // namespace
 
-std::map<fs::path, std::string> stray_rows_that_complete(const std::vector<fs::path>& folders) {
+std::map<fs::path, std::string> stray_rows_that_complete(const std::vector<fs::path>& folders,
+                                                         bool may_lack_ranks) {
   const std::map<fs::path, Head> own = heads_in(folders);
   if (own.empty()) return {};
   const Head& first = own.begin()->second;
@@ -141,7 +142,7 @@ std::map<fs::path, std::string> stray_rows_that_complete(const std::vector<fs::p
       if (!ranks.insert(process.life().rank()).second) return {};
     }
   }
-  if (ranks.size() != first.ranks()) return {};
+  if (ranks.size() != first.ranks() && !may_lack_ranks) return {};
   for (auto& [file, bytes] : found) {
     const Segment::Shared stray = Segment::of_file(file);
     segment::Origin origin = stray->origin();

@@ -11,8 +11,8 @@ namespace laggard::launch {
 
 // For a launch's folders of kept rows, the first of which lies beside its trace: each stray file,
 // with its bytes as they would be in that folder. None, unless they are just the ranks that it
-// lacks.
+// lacks. If it `may_lack_ranks`, since some hosts are gone, they need only be among those.
 std::map<std::filesystem::path, std::string> stray_rows_that_complete(
-    const std::vector<std::filesystem::path>& folders);
+    const std::vector<std::filesystem::path>& folders, bool may_lack_ranks = false);
 
 }  // namespace laggard::launch

@@ -23,6 +23,7 @@ GapWords words_for(const Gap& gap) {
       {format::Gap::PROCESS_ENDED, {"process_ended", "a process ended, status unknown"}},
       {format::Gap::NO_RING,
        {"no_ring", "a process could not make its ring, as when its host's shared memory is full"}},
+      {format::Gap::HOST_LOST, {"host_lost", "a host was lost with rows that it had not sent"}},
       {format::Gap::MISSING, {"missing", "rows did not arrive in time"}},
       {format::Gap::BUDGET, {"budget", "the budget had no room"}},
       {format::Gap::TOO_MANY_REGIONS, {"too_many_regions", "the processes named too many regions"}},

@@ -30,6 +30,14 @@ std::vector<Whereabouts> read_whereabouts(
 
 }  // namespace
 
+std::vector<RankRange> Hosts::ranks_on(std::string_view host) const {
+  std::vector<RankRange> ranks;
+  for (uint32_t rank = 0; rank < of_rank.size(); ++rank) {
+    if (name_of(rank) == host) ranks.push_back({rank, 1});
+  }
+  return merged(std::move(ranks));
+}
+
 std::string_view Hosts::name_of(uint32_t rank) const {
   return rank < of_rank.size() ? names[of_rank[rank]] : std::string_view();
 }

@@ -22,6 +22,7 @@ struct Hosts {
 
   // Empty if unknown.
   std::string_view name_of(uint32_t rank) const;
+  std::vector<RankRange> ranks_on(std::string_view host) const;
 };
 
 class Processes {

@@ -5,6 +5,7 @@
 #include "format/file.h"
 #include "format/new_file.h"
 #include "model/error.h"
+#include "model/text.h"
 #include "query/trace.h"
 #include "salvage/salvage.h"
 #include "salvage/wholeness.h"
@@ -77,6 +78,20 @@ JobMarks marks_of(const store::LogWriter& log, const std::string& run,
           .aggregators = cluster.aggregators.empty() ? 0 : net::digest_of(cluster.aggregators)};
 }
 
+// A slip in a host's name must not end a run with a gap.
+void require_known_hosts(const KeptRows& rows) {
+  for (const tree::wire::Gone& gone : rows.job().gone_hosts) {
+    const auto is_its_copy = [&](const auto& entry) {
+      return entry.second.segment->origin().host() == gone.host();
+    };
+    if (gone.host().empty() || std::ranges::any_of(rows.processes(), is_its_copy) ||
+        std::ranges::count(rows.job().silences, gone.host(), &format::Silence::host) > 0)
+      continue;
+    throw Error("the run knows of no silent host {}; name its ranks with --gone-ranks instead",
+                in_quotes(gone.host()));
+  }
+}
+
 // As store::GivesWay. The gaps that `close` marks free no row, so any rows may try to do better.
 bool gives_way_to(KeptRows& rows, const net::Cluster& cluster, store::LogWriter& log,
                   const format::Manifest& next, const format::End* end) {
@@ -125,8 +140,10 @@ class Closer {
           run_);
     }
     if (!covers_all && !log.last_saved()) {
-      throw Error("run {} has no saved step, and the stores have the rows of only {} of {} ranks",
-                  run_, rows().rings(), rows().ranks());
+      throw Error(
+          "run {} has no saved step, and the stores have the rows of only {} of {} ranks that "
+          "ran together. If its ranks ran one after another, add --take-earlier-rows",
+          run_, rows().rings(), rows().ranks());
     }
     const auto is_settled = [](const auto& entry) { return entry.second.is_settled; };
     if (!covers_all && std::ranges::all_of(rows().processes(), is_settled)) return !flaw_.empty();
@@ -307,6 +324,7 @@ class Completer {
           "--rows",
           job_.run);
     }
+    require_known_hosts(rows_);
     covers_all_ = covers_all_lives(rows_, log);
     result_.rings = rows_.rings();
     result_.unread = needed_but_unread(rows_, covers_all_);

@@ -124,7 +124,7 @@ void HeardRows::send(Sealed& sealed) {
   if (!sealed.has_reached_owner && plan_.has_tree() && plan_.tiling().has({0, sealed.tile}))
     takers.push_back(cluster_.aggregators[plan_.owner({0, sealed.tile})]);
   store::put_segment(io_, takers, cluster_.run, sealed.name, *sealed.bytes,
-                     std::exchange(sealed.sent_at, io_.now()));
+                     std::exchange(sealed.sent_at, io_.now()), /*is_only_copy=*/true);
 }
 
 void HeardRows::write(Sealed& sealed) {

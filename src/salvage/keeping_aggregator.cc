@@ -24,6 +24,12 @@ using store::SegmentMessage;
 constexpr net::Time kAskingPause = 1s;
 // The root's records share these connections, so only so many segments are on their way at once.
 constexpr size_t kMostUnderWay = 4;
+constexpr uint64_t kMostBytesUnderWay = uint64_t{8} << 20;
+// A lost host leaves two minutes of every other rank's rows sealed, which is 10 GB for the 8,192
+// ranks of one aggregator. So segments beyond this many bytes wait in a temporary file.
+constexpr uint64_t kMostBytesInMemory = uint64_t{64} << 20;
+// A store that has refused a segment is offered no other for so long.
+constexpr net::Time kPauseAfterRefusal = 10s;
 // A job's own ranks have so long to be heard, before rows that may be another's take their places.
 // Those must still get their footing before the root gives up on them.
 constexpr net::Time kTimeForOwnRanks = tree::kStall / 2;
@@ -66,9 +72,11 @@ KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t
     : Aggregator(io, std::move(cluster), index, settings, guard),
       io_(io),
       index_(index),
+      takes_earlier_rows_(settings.takes_earlier_rows),
       find_on_disk_(std::move(find_on_disk)),
       directory_(this->cluster().stores),
-      heard_rows_(io, this->cluster(), plan(), std::move(heard_rows)) {}
+      heard_rows_(io, this->cluster(), plan(), std::move(heard_rows)),
+      spill_(kMostBytesInMemory) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,
                                    std::string_view bytes) {
@@ -93,9 +101,10 @@ void KeepingAggregator::take(const net::Address& from, SegmentMessage message) {
   const std::string& name = message.name();
   if (message.kind() == SegmentMessage::LISTING) return take_listing(from, message);
   if (message.kind() == SegmentMessage::HELD) return heard_rows_.take(message);
+  if (message.kind() == SegmentMessage::REFUSED) refused_at_[from] = io_.now();
   if (message.kind() != SegmentMessage::PUT && message.kind() != SegmentMessage::CONTENT) return;
   if (!kept_.contains(name) && store::is_called(message.bytes(), name))
-    keep(name, std::move(*message.mutable_bytes()));
+    keep(name, [&] { return spill_.hold(std::move(*message.mutable_bytes())); });
   if (kept_.contains(name)) wanted_.erase(name);
   if (message.kind() == SegmentMessage::PUT && kept_.contains(name))
     store::send(io_, from, store::segment_message(SegmentMessage::HELD, cluster().run, name));
@@ -112,12 +121,13 @@ bool KeepingAggregator::is_of_this_run(const segment::stored::Origin& origin) co
 }
 
 // One that is of no use is kept unopened, so that it is not fetched again and again.
-void KeepingAggregator::keep(const std::string& name, std::string bytes) {
-  Kept& kept = kept_[name] = {std::make_shared<const std::string>(std::move(bytes))};
+void KeepingAggregator::keep(const std::string& name,
+                             const std::function<segment::Segment::Shared()>& open) {
+  Kept& kept = kept_[name] = {};
   note_age(name, 0s);
   serve_at_ = net::kAtOnce;
   try {
-    kept.segment = segment::Segment::of_bytes(kept.bytes);
+    kept.segment = open();
     if (!is_of_this_run(kept.segment->origin())) throw Error("it is of another run");
     spdlog::info("reads segment {} of host {}", name, kept.segment->origin().host());
   } catch (const Error& error) {
@@ -143,16 +153,22 @@ void KeepingAggregator::take_listing(const net::Address& from, const SegmentMess
     note_age(listing.names(place), std::min<uint64_t>(listing.held_ms(place), UINT32_MAX) * 1ms);
   fetch_more();
   if (!is_current) return;
-  size_t under_way = io_.sending_at(from) > io_.now() - kAskingPause ? kMostUnderWay : 0;
+  const bool is_full =
+      refused_at_.contains(from) && io_.now() - refused_at_[from] < kPauseAfterRefusal;
+  const bool is_busy = io_.sending_at(from) > io_.now() - kAskingPause;
+  size_t under_way = is_full || is_busy ? kMostUnderWay : 0;
+  uint64_t sent_bytes = 0;
   for (auto& [name, kept] : kept_) {
     const store::SegmentName parts = store::SegmentName::parse(name).value();
     if (!parts.overlaps(listing.first_rank(), listing.last_rank())) continue;
     kept.stores.note(listing, listed.contains(name));
-    if (listed.contains(name) || !kept.segment || kept.bytes->size() > store::kMaxSegmentBytes ||
-        under_way++ >= kMostUnderWay)
+    if (listed.contains(name) || !kept.segment || kept.segment->size() > store::kMaxSegmentBytes ||
+        sent_bytes >= kMostBytesUnderWay || under_way++ >= kMostUnderWay)
       continue;
+    sent_bytes += kept.segment->size();
     SegmentMessage put = store::segment_message(SegmentMessage::PUT, cluster().run, name);
-    put.set_bytes(*kept.bytes);
+    put.set_bytes(kept.segment->bytes());
+    put.set_is_only_copy(kept.segment->head().has_heard());
     store::send(io_, from, put);
   }
 }
@@ -201,7 +217,7 @@ void KeepingAggregator::look_for_segments() {
   if (find_on_disk_ && !silent_tiles.empty()) {
     for (FoundSegment& found : find_on_disk_(silent_tiles)) {
       note_age(found.name, found.age);
-      if (!kept_.contains(found.name)) keep(found.name, std::move(found.bytes));
+      if (!kept_.contains(found.name)) keep(found.name, [&] { return found.segment; });
     }
   }
   if (awaits_opening() && !kept_.empty()) ends = {0, plan().tiling().ranks - 1};
@@ -230,18 +246,36 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
   if (footing) want_footing(*footing);
 }
 
-// Only lengths of time enter into this, so no host's calendar can mislead it. While no ring is
-// heard, the launch may be yet to come, and would be mixed with segments that lack some ranks.
+// The ranks of the segments that are known here, but for those that were sealed before the rings of
+// `later` were opened. That takes the word of the stores' clocks, and of calendars if they are at
+// hand.
+std::vector<RankRange> KeepingAggregator::sealed_ranks(const std::string* later) const {
+  const Lives lives = later ? lives_of(kept_.at(*later).segment->head()) : Lives{};
+  std::vector<RankRange> sealed;
+  for (const auto& [name, age] : ages_) {
+    const auto parts = store::SegmentName::parse(name);
+    const auto held = kept_.find(name);
+    const bool is_earlier =
+        later && age.elapsed() > ages_.at(*later).elapsed() + lives.length() + tree::kStall &&
+        (held == kept_.end() || !held->second.segment ||
+         lives_of(held->second.segment->head()).precede(lives));
+    if (parts && !is_earlier)
+      sealed.push_back({parts->first_rank, parts->last_rank - parts->first_rank + 1});
+  }
+  return merged(std::move(sealed));
+}
+
+// No host's calendar can mislead this. While no ring is heard, the launch may be yet to come, and
+// would be mixed with segments that lack some ranks, or that have them from an earlier attempt.
 bool KeepingAggregator::may_precede_launch(const std::string& name, int64_t first_opened_ns) const {
   if (first_opened_ns == INT64_MAX) {
-    if (plan().released() > 0) return false;  // The log may have the other ranks' ends.
-    std::vector<RankRange> sealed;
-    for (const auto& [other, age] : ages_) {
-      if (const auto parts = store::SegmentName::parse(other))
-        sealed.push_back({parts->first_rank, parts->last_rank - parts->first_rank + 1});
-    }
-    return !without({{0, plan().tiling().ranks}}, merged(std::move(sealed))).empty();
+    // Once steps are settled, the log may have the other ranks' ends.
+    const std::vector<RankRange> needed = plan().released() > 0 || takes_earlier_rows_
+                                              ? sealed_ranks()
+                                              : std::vector<RankRange>{{0, plan().tiling().ranks}};
+    return !without(needed, sealed_ranks(takes_earlier_rows_ ? nullptr : &name)).empty();
   }
+  if (takes_earlier_rows_) return false;
   const net::Time now = io_.now();
   return plan().clock().is_started(now) &&
          plan().clock().ns_at(now) - (ages_.at(name).elapsed() + tree::kLate) / 1ns <
@@ -270,10 +304,19 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
   int64_t first_opened_ns = launched_ns();  // The root may not have heard of these yet.
   for (const tree::HeardProcess* other : beside)
     first_opened_ns = std::min(first_opened_ns, other->opened_ns.value_or(INT64_MAX));
-  if (is_earlier || may_precede_launch(name, first_opened_ns)) return true;
+  if (is_earlier) return true;
+  if (may_precede_launch(name, first_opened_ns)) {
+    if (first_opened_ns != INT64_MAX && !std::exchange(has_told_of_earlier_rows_, true)) {
+      spdlog::warn(
+          "segment {} was sealed before this launch began, so it may be of an earlier attempt. It "
+          "stays on the stores. If it is this run's, give --take-earlier-rows to the aggregators "
+          "or to `close`",
+          name);
+    }
+    return true;
+  }
   if (began_with_any(head, beside, 10s)) return false;
   const bool has_identity = !head.origin().identity().empty();
-  if (has_identity && launched_ns() == 0) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
   return !has_identity &&
          !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
@@ -359,7 +402,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
         std::ranges::count(credit.next_steps(), tree::kNever) == credit.next_steps_size() &&
         credit.gone().empty()) {
       spdlog::warn("segment {} is of another launch, and stays on the stores", name);
-      kept = {kept.bytes};
+      kept = {};
       return true;
     }
     for (int batch = 0; batch < credit.next_steps_size(); ++batch)

@@ -11,6 +11,7 @@
 #include "salvage/heard_rows.h"
 #include "salvage/segments_on_disk.h"
 #include "segment/segment_ring.h"
+#include "segment/spill.h"
 #include "store/segment_holders.h"
 #include "store/segment_names.h"
 #include "store/stopwatch.h"
@@ -30,8 +31,7 @@ class KeepingAggregator final : public tree::Aggregator {
 
  private:
   struct Kept {
-    net::Bytes bytes;
-    segment::Segment::Shared segment{};
+    segment::Segment::Shared segment{};                          // Null if it is of no use.
     std::vector<std::unique_ptr<segment::SegmentRing>> rings{};  // By rank.
     store::SegmentHolders stores{};
     net::Time missed_since = net::kNoDeadline;
@@ -48,7 +48,7 @@ class KeepingAggregator final : public tree::Aggregator {
   };
 
   void take(const net::Address& from, store::SegmentMessage message);
-  void keep(const std::string& name, std::string bytes);
+  void keep(const std::string& name, const std::function<segment::Segment::Shared()>& open);
   bool is_of_this_run(const segment::stored::Origin& origin) const;
   void note_age(const std::string& name, net::Time age);
   void take_listing(const net::Address& from, const store::SegmentMessage& listing);
@@ -59,6 +59,7 @@ class KeepingAggregator final : public tree::Aggregator {
   bool awaits_opening() const {
     return cluster().run_identity.empty() && !plan().wire().has_opening();
   }
+  std::vector<RankRange> sealed_ranks(const std::string* later = nullptr) const;
   bool may_precede_launch(const std::string& name, int64_t first_opened_ns) const;
   bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
@@ -73,6 +74,8 @@ class KeepingAggregator final : public tree::Aggregator {
 
   net::Io& io_;
   const uint32_t index_;
+  const bool takes_earlier_rows_;
+  bool has_told_of_earlier_rows_ = false;
   const FindOnDisk find_on_disk_;
   store::Directory directory_;
   HeardRows heard_rows_;
@@ -80,6 +83,8 @@ class KeepingAggregator final : public tree::Aggregator {
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;
   std::map<std::string, store::Stopwatch> ages_;  // Here, on a store or in a folder.
+  std::map<net::Address, net::Time> refused_at_;  // When each store last refused a segment.
+  segment::Spill spill_;
   Occasion occasion_;
   std::vector<uint32_t> absent_;
   net::Time tiles_moved_at_{};

@@ -18,9 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using segment::Segment;
 
-// Further segments that are no files go into a temporary one.
-constexpr uint64_t kMostBytesInMemory = uint64_t{1} << 30;
-
 bool is_own(const fs::path& folder) {
   struct stat status = {};
   return stat(folder.c_str(), &status) == 0 && status.st_uid == geteuid();
@@ -95,9 +92,21 @@ void KeptRows::belong_to(const std::string& run, const std::string& identity) {
 
 void KeptRows::keep_to(const JobMarks& job) {
   const std::string identity = job_.identity.empty() ? job.identity : job_.identity;
-  job_ = job;
+  job_ = with_word(job);
   job_.identity = identity;
   chosen_.reset();
+}
+
+void KeptRows::take_word(bool takes_earlier_rows, std::vector<tree::wire::Gone> gone_hosts) {
+  job_.takes_earlier_rows = takes_earlier_rows;
+  job_.gone_hosts = std::move(gone_hosts);
+  chosen_.reset();
+}
+
+JobMarks KeptRows::with_word(JobMarks job) const {
+  job.takes_earlier_rows = job_.takes_earlier_rows;
+  job.gone_hosts = job_.gone_hosts;
+  return job;
 }
 
 void KeptRows::add(const Segment::Shared& segment, const std::string& where,
@@ -216,29 +225,11 @@ std::optional<Mark> KeptRows::freed() const {
   return freed;
 }
 
-Segment::Shared KeptRows::hold(std::string bytes) {
-  const uint64_t size = bytes.size();
-  if ((held_bytes_ += size) <= kMostBytesInMemory)
-    return Segment::of_bytes(std::make_shared<const std::string>(std::move(bytes)));
-  if (!spill_) {
-    FILE* const file = std::tmpfile();
-    if (file == nullptr) format::fail_to("create", "a temporary file");
-    spill_.reset(file, std::fclose);
-  }
-  const auto file = std::make_shared<format::File>(dup(fileno(spill_.get())), "a temporary file");
-  const uint64_t start = file->size();
-  file->write(start, bytes);
-  const auto read = [spill = spill_, start, size](uint64_t offset, uint64_t count) {
-    const format::File own(dup(fileno(spill.get())), "a temporary file");
-    return own.read(start + offset, std::min(count, size - std::min(size, offset)));
-  };
-  return std::make_shared<const Segment>(read, size);
-}
-
 bool KeptRows::has_ends_of(RankRange ranks) const {
   const auto is_final = [](const auto& entry) {
     const Process& copy = entry.second;
-    return (copy.is_settled || (copy.stored().life().has_end() && !copy.is_heard())) &&
+    return (copy.is_settled || copy.is_lost ||
+            (copy.stored().life().has_end() && !copy.is_heard())) &&
            copy.doubt.empty();
   };
   return std::count_if(processes().lower_bound(ranks.first), processes().lower_bound(ranks.end()),

@@ -2,7 +2,6 @@
 // could not be read is remembered, since it is not absent. These calls block. One thread at a time.
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -13,6 +12,7 @@
 #include "model/range.h"
 #include "model/schedule.h"
 #include "salvage/own_copies.h"
+#include "segment/spill.h"
 
 namespace laggard::salvage {
 
@@ -39,13 +39,18 @@ class KeptRows {
   void belong_to(const std::string& run, const std::string& identity);
   // Stores may hold the segments of a namesake, which are left out.
   void keep_to(const JobMarks& job);
+  // The user's word, as in JobMarks. keep_to() leaves it as it is.
+  void take_word(bool takes_earlier_rows, std::vector<tree::wire::Gone> gone_hosts);
+  const JobMarks& job() const { return job_; }
+  // That of `log`, with the user's word.
+  JobMarks job_in(const store::LogWriter& log) const { return with_word(JobMarks::of(log, run_)); }
   // `where` it was found, for people. Throws Error if it is another run's.
   void add(const segment::Segment::Shared& segment, const std::string& where,
            const std::string& doubt = {});
   void add_from_store(const std::function<segment::Segment::Shared()>& open,
                       const std::string& where);
   // For a segment that is no file.
-  segment::Segment::Shared hold(std::string bytes);
+  segment::Segment::Shared hold(std::string bytes) { return spill_.hold(std::move(bytes)); }
   void note_unread(std::string why) { unread_.push_back(std::move(why)); }
 
   const std::map<uint32_t, Process>& processes() const;  // By rank.
@@ -77,6 +82,7 @@ class KeptRows {
 
  private:
   void add_copies(Process copy, const std::string& where);
+  JobMarks with_word(JobMarks job) const;
   std::optional<Mark> freed() const;
 
   std::vector<Process> copies_;
@@ -87,8 +93,7 @@ class KeptRows {
   std::vector<std::string> settings_;
   std::vector<std::string> unread_;
 
-  uint64_t held_bytes_ = 0;
-  std::shared_ptr<FILE> spill_;
+  segment::Spill spill_{uint64_t{1} << 30};
 };
 
 }  // namespace laggard::salvage

@@ -1,14 +1,19 @@
 #include "salvage/own_copies.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "format/process_facts.h"
 #include "format/roll.h"
 #include "salvage/heard_segment.h"
 #include "store/remains.h"
 #include "tree/census/opening.h"
+#include "tree/root/silences.h"
+#include "tree/timing.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::salvage {
 namespace {
@@ -49,6 +54,32 @@ void drop_earlier_attempts(Copies& copies) {
   });
 }
 
+// Nothing ties rows that were merely found on a store to a launch that began after their end.
+void drop_unrelated(Copies& copies) {
+  std::vector<std::pair<Lives, const KeptProcess*>> by_opening;
+  std::map<const segment::Segment*, Lives> known;
+  for (const KeptProcess* copy : copies) {
+    const auto [lives, is_new] = known.try_emplace(copy->segment.get());
+    if (is_new) lives->second = lives_of(copy->segment->head());
+    if (opened_ns(copy) != 0) by_opening.emplace_back(lives->second, copy);
+  }
+  std::ranges::stable_sort(by_opening, {}, [](const auto& entry) { return entry.first.first_ns; });
+  std::set<const KeptProcess*> unrelated;
+  Copies together;
+  for (Lives so_far; const auto& [lives, copy] : by_opening) {
+    if (so_far.precede(lives)) {
+      if (std::ranges::none_of(together, &KeptProcess::is_given))
+        unrelated.insert(together.begin(), together.end());
+      together.clear();
+    }
+    together.push_back(copy);
+    so_far.last_ns = std::max(so_far.last_ns, lives.last_ns);
+  }
+  std::erase_if(copies, [&](const KeptProcess* copy) {
+    return may_be_retried(copy) && unrelated.contains(copy);
+  });
+}
+
 // A host may have sealed a rank while it ran, and again after its end, and once more after its ring
 // was freed. As in a leaf, the older of two rings keeps a rank.
 auto worth_of(const KeptProcess* copy) {
@@ -73,6 +104,22 @@ bool is_better(const KeptProcess& copy, const KeptProcess& other) {
 
 }  // namespace
 
+// An agent seals no sooner than this after its ranks' end.
+bool Lives::precede(const Lives& later) const {
+  return last_ns < later.first_ns - tree::kTimeToNoticeDeath.count();
+}
+
+Lives lives_of(const segment::stored::Head& head) {
+  Lives lives;
+  for (const segment::stored::Process& process : head.processes()) {
+    const int64_t opened_ns = process.life().incarnation();
+    if (opened_ns <= 0) continue;
+    lives.first_ns = std::min(lives.first_ns, opened_ns);
+    lives.last_ns = std::max({lives.last_ns, opened_ns, process.end_unix_ns()});
+  }
+  return lives;
+}
+
 JobMarks JobMarks::of(const store::LogWriter& log, const std::string& run) {
   if (!log.first_saved() || !log.last_saved()) return {};
   const format::Header header = store::manifest_of(*log.first_saved(), run).header();
@@ -82,7 +129,8 @@ JobMarks JobMarks::of(const store::LogWriter& log, const std::string& run) {
           .aggregators = is_salvaged ? 0 : header.aggregators(),
           .ranks = header.ranks(),
           .opening = tree::opening_of(ledger),
-          .gone = format::gone_ranks(ledger.roll(), header.ranks())};
+          .gone = format::gone_ranks(ledger.roll(), header.ranks()),
+          .silences = {ledger.silences().begin(), ledger.silences().end()}};
 }
 
 // Aggregators may be started anew at other addresses, so the opening is the better test.
@@ -93,11 +141,27 @@ bool JobMarks::may_own(const segment::stored::Origin& origin) const {
 }
 
 bool JobMarks::is_stranger(const KeptProcess& copy) const {
-  const int64_t ns = opened_ns(&copy);
-  return opening && ns != 0 && (ns < opening->first_ns() || ns > opening->last_ns());
+  return opening && !tree::opens(*opening, opened_ns(&copy));
+}
+
+bool JobMarks::is_lost(uint32_t rank, const std::string& host) const {
+  const auto is_meant = [&](const format::Silence& silence) {
+    return std::ranges::any_of(gone_hosts, [&](const tree::wire::Gone& gone) {
+      return !overlap(tree::ranks_meant(gone, silence, kMaxRanks), {{rank, 1}}).empty();
+    });
+  };
+  format::Silence own;
+  *own.mutable_ranks() = format::to_runs({{rank, 1}});
+  own.set_host(host);
+  return is_meant(own) || std::ranges::any_of(silences, [&](const format::Silence& silence) {
+           return silence.has_doubt_ns()
+                      ? !overlap(format::from_runs(silence.ranks(), kMaxRanks), {{rank, 1}}).empty()
+                      : is_meant(silence);
+         });
 }
 
 bool JobMarks::surely_owns(const KeptProcess& copy) const {
+  if (takes_earlier_rows && !opening && may_own(copy.segment->origin())) return true;
   return has_identity(&copy) ? copy.segment->origin().identity() == identity
                              : opening && opened_ns(&copy) != 0 && !is_stranger(copy);
 }
@@ -132,6 +196,7 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
   if (job.aggregators == 0) job.aggregators = surest.origin().aggregators();
   drop_other_jobs(own, job);
   if (!job.opening) drop_earlier_attempts(own);
+  if (!job.opening && !job.takes_earlier_rows) drop_unrelated(own);
 
   std::map<uint32_t, KeptProcess> best;
   for (const KeptProcess* copy : own) {
@@ -143,6 +208,7 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
     for (auto one = best.lower_bound(gone.first); one != best.lower_bound(gone.end()); ++one)
       one->second.is_settled = true;
   }
+  for (auto& [rank, copy] : best) copy.is_lost = job.is_lost(rank, copy.segment->origin().host());
   return best;
 }
 

@@ -52,6 +52,13 @@ TEST(OwnCopies, IncludeRanksThatRanOneAfterAnother) {
   EXPECT_THAT(chosen({{0, 100}, {1, 200}}), ElementsAre(100, 200));
 }
 
+TEST(OwnCopies, IncludeThoseThatEndedLongBeforeTheOthersBeganOnlyAtTheUsersWord) {
+  constexpr int64_t kMinuteNs = 60'000'000'000;
+  EXPECT_THAT(chosen({{0, 100}, {1, kMinuteNs}}), ElementsAre(kMinuteNs));
+  EXPECT_THAT(chosen({{0, 100}, {1, kMinuteNs}}, {.takes_earlier_rows = true}),
+              ElementsAre(100, kMinuteNs));
+}
+
 TEST(OwnCopies, HaveTheSameAggregators) {
   EXPECT_THAT(chosen({{0, 100, "", 1}, {1, 101, "", 3}}), ElementsAre(101));
   EXPECT_THAT(chosen({{0, 100, "", 1}, {1, 101, "", 3}}, {.aggregators = 1}), ElementsAre(100));

@@ -8,6 +8,7 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "salvage/heard_segment.h"
@@ -28,6 +29,8 @@ using namespace std::chrono_literals;
 
 // The root's patience is far shorter than so many heartbeats, so after these it is stuck.
 constexpr int kMostIdleHeartbeats = 600;
+// Within so many it has stopped waiting for the hosts that are proven gone.
+constexpr int kHeartbeatsForProofs = 2 * tree::kStall / tree::kHeartbeat;
 
 // The root gives up on rows as time passes. So its time stands still while anything else can
 // happen, however long that takes.
@@ -70,7 +73,8 @@ class Tree final : tree::Outbox {
         guard_(guard),
         ranks_(rows.ranks()),
         may_go_on_(may_go_on(rows)),
-        heard_(rows.heard_segments()) {
+        heard_(rows.heard_segments()),
+        job_(rows.job_in(log)) {
     cluster_.aggregators = {kSalvagingAggregator};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
@@ -97,7 +101,12 @@ class Tree final : tree::Outbox {
     if (!plan_.has_tree()) return rings_.size() >= ranks_;
     give_rows(/*only_names=*/true);
     beat();
-    return !root_->misses_ranks();
+    if (!root_->misses_ranks()) return true;
+    return std::ranges::all_of(std::views::iota(0U, ranks_), [&](uint32_t rank) {
+      const tree::HeardProcess& process = *nodes_.process_of(rank);
+      return !process.owes_rows() || process.is_in_touch(time_.now()) ||
+             job_.is_lost(rank, process.host ? *process.host : "");
+    });
   }
 
   void run() {
@@ -107,6 +116,10 @@ class Tree final : tree::Outbox {
       if (idle == kMostIdleHeartbeats)
         throw Stuck("saving the kept rows came to a halt at step {}", plan_.released());
       if (idle == 0) continue;
+      if (idle < kHeartbeatsForProofs && offer_proofs()) {
+        time_.pass(tree::kHeartbeat);
+        continue;
+      }
       if (may_go_on_) {  // The whole steps get a record apart from any gap.
         wire::HeartbeatReply flush;
         flush.set_flush_through(nodes_.recorded_steps());
@@ -135,18 +148,31 @@ class Tree final : tree::Outbox {
 
   uint64_t records() const { return log_.last_saved() ? log_.last_saved()->header.index + 1 : 0; }
 
+  // Returns whether any host is proven gone, by the user or in the log.
+  bool offer_proofs() {
+    wire::Ask ask;
+    ask.mutable_gone()->Assign(job_.gone_hosts.begin(), job_.gone_hosts.end());
+    root_->take_request(ask);
+    return !ask.gone().empty() || !tree::proven_ranks(root_->ledger(), ranks_).empty();
+  }
+
   void give_rows(bool only_names = false) {
     if (!plan_.has_tree()) return;
     if (plan_.tiling().ranks != ranks_) {
       throw Stuck("the kept rows are of {} ranks, and the run has {}", ranks_,
                   plan_.tiling().ranks);
     }
-    std::map<uint32_t, Tile> tiles;
-    for (segment::SegmentRing& ring : rings_)
-      tiles[plan_.tiling().tile_of(ring.rank())].rings.push_back(&ring);
+    // To a leaf, the others are agents that still speak. No proof would count against those.
+    std::map<std::pair<uint32_t, bool>, Tile> tiles;
+    for (segment::SegmentRing& ring : rings_) {
+      const bool is_lost =
+          ring.state() == ProcessState::kRunning && job_.is_lost(ring.rank(), ring.host());
+      tiles[{plan_.tiling().tile_of(ring.rank()), is_lost}].rings.push_back(&ring);
+    }
     const int64_t now_ns = reported_ns_ = plan_.clock().ns_at(time_.now());
     on_all_cores(tiles, [&](auto& entry) {
       entry.second.rows = name_ranks(entry.second.rings, plan_, now_ns);
+      if (entry.first.second) entry.second.rows.set_serial(tree::kSerialOfSegments);
     });
     for (auto& [index, tile] : tiles) tile.credit = nodes_.take_rows(tile.rows);
     for (const auto& segment : heard_) give_heard_rows(segment, plan_, nodes_);
@@ -240,6 +266,7 @@ class Tree final : tree::Outbox {
   const uint32_t ranks_;
   const bool may_go_on_;
   const std::vector<segment::Segment::Shared> heard_;
+  const JobMarks job_;
   std::deque<segment::SegmentRing> rings_;
   net::Cluster cluster_;  // The root keeps a reference to it.
   StillTime time_;
@@ -268,7 +295,8 @@ bool covers_all_lives(const KeptRows& rows, store::LogWriter& log) try {
 bool may_go_on(const KeptRows& rows) {
   return std::ranges::any_of(rows.processes(), [](const auto& entry) {
     return entry.second.stored().life().state() == static_cast<uint32_t>(ProcessState::kRunning) &&
-           entry.second.segment->origin().aggregators() != 0 && !entry.second.is_settled;
+           entry.second.segment->origin().aggregators() != 0 && !entry.second.is_settled &&
+           !entry.second.is_lost;
   });
 }
 

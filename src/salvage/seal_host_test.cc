@@ -61,7 +61,7 @@ TEST_F(SealHost, ALiveRunFindsItsFileOnceThatIsWholeAndOnlyOnce) {
     for (; looks > 0 && found.empty();
          --looks, std::this_thread::sleep_for(std::chrono::milliseconds(1)))
       found = find({&ranks, 1});
-    return found.empty() ? "" : found.front().bytes;
+    return found.empty() ? "" : found.front().segment->bytes();
   };
   fs::create_directory(rows);
   std::ofstream(rows / "n0") << bytes.substr(0, bytes.size() / 2);

@@ -14,6 +14,7 @@
 #include "format/file.h"
 #include "model/error.h"
 #include "salvage/kept_rows.h"
+#include "segment/spill.h"
 #include "store/segment_names.h"
 
 namespace laggard::salvage {
@@ -24,6 +25,7 @@ using segment::Segment;
 
 // The same damage in so many looks is no failed read, and a sound copy has had time to come first.
 constexpr int kLooksAtDamage = 3;
+constexpr uint64_t kMostBytesInMemory = uint64_t{32} << 20;
 
 std::vector<RankRange> ranks_of(const Segment& segment) {
   std::vector<RankRange> ranks;
@@ -54,7 +56,7 @@ class Search {
     if (!ranks_to_give_.contains(path)) ranks_to_give_[path] = ranks_of(*Segment::of_file(path));
     if (overlap(ranks_to_give_[path], wanted).empty()) return;
     const format::File file(path, O_RDONLY);
-    FoundSegment segment = FoundSegment::of(file.read(0, file.size()));
+    FoundSegment segment = FoundSegment::of(spill_.hold(file.read(0, file.size())));
     if (segment.is_damaged) {
       warn_once(fmt::format("{} is damaged, so some steps will be gaps", path.string()));
       if (++looks_at_damage_[segment.name] < kLooksAtDamage) return;
@@ -77,26 +79,27 @@ class Search {
   std::map<fs::path, std::vector<RankRange>> ranks_to_give_;
   std::map<std::string, int> looks_at_damage_;
   std::set<std::string> warnings_;
+  segment::Spill spill_{kMostBytesInMemory};
 };
 
 }  // namespace
 
 FoundSegment FoundSegment::of(std::string bytes) {
-  const Segment segment(
-      [&](uint64_t offset, uint64_t count) {
-        return bytes.substr(std::min(offset, bytes.size()), count);
-      },
-      bytes.size());
+  return of(Segment::of_bytes(std::make_shared<const std::string>(std::move(bytes))));
+}
+
+FoundSegment FoundSegment::of(Segment::Shared segment) {
   bool is_damaged = false;
-  for (int place = 0; place < segment.head().processes_size(); ++place) {
-    const Segment::Soundness soundness = segment.check(place);
+  for (int place = 0; place < segment->head().processes_size(); ++place) {
+    const Segment::Soundness soundness = segment->check(place);
     if (soundness == Segment::Soundness::kCutShort) throw Error("it is cut short");
     is_damaged |= soundness == Segment::Soundness::kDamaged;
   }
-  const std::vector<RankRange> ranks = ranks_of(segment);
+  const std::vector<RankRange> ranks = ranks_of(*segment);
   if (ranks.empty()) throw Error("it has no process");
-  return {store::SegmentName::of(ranks.front().first, ranks.back().end() - 1, bytes).text(),
-          std::move(bytes), is_damaged};
+  const auto name =
+      store::SegmentName::of(ranks.front().first, ranks.back().end() - 1, segment->bytes());
+  return {name.text(), std::move(segment), is_damaged};
 }
 
 bool has_any_rank(const Segment& segment, std::span<const RankRange> ranks) {

@@ -16,9 +16,11 @@ namespace laggard::salvage {
 struct FoundSegment {
   // Throws Error unless `bytes` are a whole segment.
   static FoundSegment of(std::string bytes);
+  // The same for a segment that is open.
+  static FoundSegment of(segment::Segment::Shared segment);
 
   std::string name;  // As on the stores.
-  std::string bytes;
+  segment::Segment::Shared segment;
   bool is_damaged = false;         // Some of its pieces are.
   std::chrono::nanoseconds age{};  // Of its file.
 };
@@ -30,7 +32,7 @@ bool has_any_rank(const segment::Segment& segment, std::span<const RankRange> ra
 using FindOnDisk = std::function<std::vector<FoundSegment>(std::span<const RankRange> ranks)>;
 
 // It gives each file once. It reads on a thread of its own, so a folder that hangs holds nobody up.
-// Any of the folders may be absent.
+// What it gives is a copy, in bounded memory. Any of the folders may be absent.
 FindOnDisk find_in_folders(std::vector<std::filesystem::path> folders);
 
 }  // namespace laggard::salvage

@@ -129,7 +129,7 @@ void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWrite
 bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next,
                   bool is_last_gap) {
   if (!gives_up_rows(next) || !log.first_saved()) return false;
-  const JobMarks job = JobMarks::of(log, rows.run());
+  const JobMarks job = rows.job_in(log);
   const auto is_sure = [&](const auto& entry) {
     return (rows.has_ends_of({entry.first, 1}) || (is_last_gap && entry.second.doubt.empty())) &&
            job.surely_owns(entry.second);

@@ -34,7 +34,7 @@ Segment::Shared Segment::of_file(const std::filesystem::path& path) {
 }
 
 Segment::Segment(Read read, uint64_t size, std::string name)
-    : read_(std::move(read)), name_(std::move(name)) {
+    : read_(std::move(read)), size_(size), name_(std::move(name)) {
   if (size < sizeof(Frame) || !(take_head(0, size) || take_head(size - sizeof(Frame), size)))
     throw Error("{} is damaged at both ends, of a later release, or no segment", name_);
   was_sound_ = std::vector<std::atomic<bool>>(head_.processes_size());

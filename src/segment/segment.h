@@ -28,6 +28,8 @@ class Segment {
   static Shared of_file(const std::filesystem::path& path);
 
   const stored::Head& head() const { return head_; }
+  uint64_t size() const { return size_; }
+  std::string bytes() const { return read_(0, size_); }
   const stored::Origin& origin() const { return head_.origin(); }
   // `process` is a place in the head's list. The first reads all its pieces.
   Soundness check(size_t process) const;
@@ -41,6 +43,7 @@ class Segment {
   bool take_head(uint64_t frame_offset, uint64_t size);
 
   const Read read_;
+  const uint64_t size_;
   const std::string name_;
   stored::Head head_;
   std::vector<uint64_t> offsets_;  // Of each process's pieces.

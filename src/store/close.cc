@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/budget.h"
+#include "format/first_record.h"
 #include "format/new_file.h"
 #include "model/error.h"
 #include "store/continued_log.h"
@@ -43,6 +44,24 @@ Closed end_log(LogWriter& log, const std::string& run, bool is_vouched_for, cons
   return describe(*log.last_saved(), run, had_ended);
 }
 
+// A root needs the header. If the damage has taken the second record too, nothing proves the bytes
+// of the first, so the file keeps them as they are. But what it says can be found as readers do.
+class LostFirstRecord {
+ public:
+  // Before `log` takes `record`.
+  void recover(const Remains::Record& record, ContinuedLog& log) {
+    if (log.first_saved() || record.head.header.index == 0) return;
+    const bool is_earliest = !log.last_saved();
+    if (is_earliest) remains_ = record.damage_before;
+    if (!is_earliest && !record.manifest.has_header_copy()) return;
+    if (auto first = format::rebuild_first_record(remains_, std::span(&record.head, 1)))
+      log.note_first(*std::move(first));
+  }
+
+ private:
+  std::string remains_;
+};
+
 }  // namespace
 
 Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on,
@@ -67,7 +86,9 @@ Closed write_trace_file(Remains& remains, const std::filesystem::path& out, cons
   std::optional<bool> had_rows;
   bool is_doubted = false;
   bool has_given_way = false;
+  LostFirstRecord first_record;
   const auto take = [&](const Remains::Record& record, const format::End* end) {
+    first_record.recover(record, log);
     has_given_way = has_given_way || (gives_way && record.damage_before.empty() &&
                                       gives_way(log, record.manifest, end));
     if (has_given_way) return;

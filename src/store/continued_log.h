@@ -19,6 +19,8 @@ class ContinuedLog final : public LogWriter {
     if (head.header.index == 0) first_ = head;
     last_ = std::move(head);
   }
+  // In place of a first record that is damaged.
+  void note_first(format::RecordHead head) { first_ = std::move(head); }
 
   uint64_t epoch() const override { return epoch_; }
   const std::optional<format::RecordHead>& first_saved() const override { return first_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <utility>
 
 #include "format/file.h"
@@ -110,6 +111,7 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
   const bool knows_rewrites = state.has_written_once_from();
   written_once_from_ = knows_rewrites ? state.written_once_from() : log_bytes;
   state.clear_written_once_from();
+  rewrites_ = std::exchange(*state.mutable_rewrites(), {});
   Mark& committed = *state.mutable_committed();
   const bool fits = has_state && log_bytes >= committed.bytes();
   if (!fits || !ends_at(committed)) {
@@ -117,7 +119,7 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
     // Damage is the scrubber's to mend, but not sound records that the mark is not of.
     if (!fits || found.intact.bytes() > committed.bytes() - committed.last_bytes()) {
       // A log that was copied before its state. A lost vote would have been written over since.
-      const bool is_early = !fits && knows_rewrites && found.final.bytes() >= written_once_from_ &&
+      const bool is_early = !fits && knows_rewrites && was_never_replaced(found.intact) &&
                             found.intact.origin() == committed.origin();
       committed = is_early ? found.intact : found.final;
       state.clear_vote();
@@ -141,6 +143,27 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
     *state.mutable_vote()->mutable_mark() = with_vote;
   }
   return run;
+}
+
+// Of the last record of a log that is older than its state.
+bool RunFiles::was_never_replaced(const Mark& last) const {
+  const uint64_t offset = last.bytes() - last.last_bytes();
+  for (const RunState::Rewrite& rewrite : std::views::reverse(rewrites_)) {
+    if (rewrite.offset() == offset) return rewrite.chain() == last.chain();
+  }
+  return offset >= (rewrites_.empty() ? written_once_from_ : rewrites_[0].written_once_from());
+}
+
+// Only the last record of a log can be a vote that is lost, so only the first of these replaces
+// one.
+void RunFiles::note_rewrite(uint64_t offset, std::string_view records) {
+  constexpr int kMostRewrites = 16;
+  if (rewrites_.size() == kMostRewrites) rewrites_.erase(rewrites_.begin());
+  RunState::Rewrite& rewrite = *rewrites_.Add();
+  rewrite.set_offset(offset);
+  rewrite.set_chain(header_in(records).value_or(format::RecordHeader{}).self);
+  rewrite.set_written_once_from(written_once_from_);
+  written_once_from_ = std::max(written_once_from_, written_bytes_);
 }
 
 // A backup may have the two files as they were at different times, with a lost vote in the log.
@@ -212,7 +235,7 @@ std::string RunFiles::set_aside(const Mark& mark) const {
 
 void RunFiles::save(const RunState& state, uint64_t offset, std::string_view records) {
   if (!records.empty()) {
-    if (offset < written_bytes_) written_once_from_ = std::max(written_once_from_, written_bytes_);
+    if (offset < written_bytes_) note_rewrite(offset, records);
     written_bytes_ = std::max(written_bytes_, offset + records.size());
     disk_.write(log_, offset, records);
     // A longer record that lost its vote may lie beyond the end.
@@ -224,6 +247,7 @@ void RunFiles::save(const RunState& state, uint64_t offset, std::string_view rec
   }
   RunState on_disk = state;
   on_disk.set_written_once_from(written_once_from_);
+  *on_disk.mutable_rewrites() = rewrites_;
   state_.save(on_disk);
 }
 

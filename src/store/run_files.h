@@ -73,6 +73,8 @@ class RunFiles {
   bool holds(uint64_t offset, std::string_view record) const;
   std::string read_to_load(uint64_t offset, uint64_t bytes, Unreadable unreadable) const;
   Salvage salvage(uint64_t log_bytes, Unreadable unreadable) const;
+  bool was_never_replaced(const Mark& last) const;
+  void note_rewrite(uint64_t offset, std::string_view records);
   uint64_t span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   std::string read_up_to_fault(uint64_t offset, uint64_t end) const;
   std::string read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
@@ -82,6 +84,7 @@ class RunFiles {
   SlotFile state_;
   uint64_t written_bytes_ = 0;  // The log has never been longer.
   uint64_t written_once_from_ = 0;
+  google::protobuf::RepeatedPtrField<RunState::Rewrite> rewrites_;
 };
 
 }  // namespace laggard::store

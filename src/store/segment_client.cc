@@ -173,10 +173,10 @@ class SegmentFetcher {
 
 }  // namespace
 
-std::vector<std::string> runs_with_segments(const net::Cluster& cluster,
-                                            const net::Address& store) {
+std::map<std::string, uint64_t> runs_with_segments(const net::Cluster& cluster,
+                                                   const net::Address& store) {
   constexpr const char* kAfterAllNames = "~";
-  std::vector<std::string> runs;
+  std::map<std::string, uint64_t> runs;
   Asker asker(cluster);
   for (SegmentMessage question = segment_message(SegmentMessage::BROWSE, kFirstRunName);;) {
     question.set_serial(runs.size() + 1);
@@ -185,7 +185,7 @@ std::vector<std::string> runs_with_segments(const net::Cluster& cluster,
     asker.wait_until([] { return false; }, kShortWait);
     const SegmentMessage& page = asker.answers[store];
     if (page.names().empty()) return runs;
-    runs.push_back(page.run());
+    runs[page.run()] = page.run_bytes();
     question = segment_message(SegmentMessage::BROWSE, page.run(), kAfterAllNames);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ inline constexpr const char* kTooFewLists = "no two serving stores listed their 
     const std::function<bool(const SegmentName&)>& is_wanted,
     const std::function<void(const std::string& name, std::string bytes)>& take);
 
-// The runs of which `store` has segments, as far as it answers.
-std::vector<std::string> runs_with_segments(const net::Cluster& cluster, const net::Address& store);
+// The bytes of segments that `store` has of each run that has any, as far as it answers.
+std::map<std::string, uint64_t> runs_with_segments(const net::Cluster& cluster,
+                                                   const net::Address& store);
 
 }  // namespace laggard::store

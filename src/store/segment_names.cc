@@ -53,9 +53,11 @@ void send(net::Io& io, const net::Address& to, const SegmentMessage& message) {
 }
 
 void put_segment(net::Io& io, std::span<const net::Address> takers, const std::string& run,
-                 const std::string& name, const std::string& bytes, net::Time sent_at) {
+                 const std::string& name, const std::string& bytes, net::Time sent_at,
+                 bool is_only_copy) {
   SegmentMessage put = segment_message(SegmentMessage::PUT, run, name);
   put.set_bytes(bytes);
+  put.set_is_only_copy(is_only_copy);
   const net::Bytes message = net::serialize(put);
   for (const net::Address& taker : takers) {
     const bool is_on_its_way = sent_at != net::kAtOnce && io.sending_at(taker) > sent_at;

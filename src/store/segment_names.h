@@ -40,6 +40,7 @@ std::optional<SegmentMessage> parse_segment_message(net::Service service, std::s
 void send(net::Io& io, const net::Address& to, const SegmentMessage& message);
 // Sends a PUT, but to no taker whose link has been busy since the last one went at `sent_at`.
 void put_segment(net::Io& io, std::span<const net::Address> takers, const std::string& run,
-                 const std::string& name, const std::string& bytes, net::Time sent_at);
+                 const std::string& name, const std::string& bytes, net::Time sent_at,
+                 bool is_only_copy = false);
 
 }  // namespace laggard::store

@@ -11,9 +11,13 @@ namespace {
 
 // More than any disk has, and the sum over all runs still fits.
 constexpr uint64_t kMostOwedBytes = uint64_t{1} << 48;
+// The last seconds of a run with a tiny budget must still fit.
+constexpr uint64_t kLeastCapBytes = 32'000'000;
+// A run without a record would get this one from `close`.
+constexpr uint64_t kDefaultBudgetBytes = 1'000'000'000;
 
 // Zero while the first record is damaged.
-uint64_t budget_of(Disk& disk, const std::string& run, const Mark& committed) try {
+uint64_t read_budget(Disk& disk, const std::string& run, const Mark& committed) try {
   const std::string record = RunFiles(disk, run).read_records(0, committed.bytes(), 1);
   std::string_view rest = record;
   const std::optional<format::RecordHead> head = take_head(rest);
@@ -32,15 +36,32 @@ uint64_t room_for_segments(uint64_t room_bytes, uint64_t owed_bytes) {
                                   : std::min(room_bytes / 2, owed_bytes - room_bytes);
 }
 
+uint64_t cap_on_segments(uint64_t budget_bytes) {
+  return std::max(budget_bytes == 0 ? kDefaultBudgetBytes : budget_bytes, kLeastCapBytes);
+}
+
+uint64_t SegmentRoom::budget_of(const std::string& run, const Mark& committed) {
+  Budget& budget = budgets_[run];
+  if (committed.records() > 0 && (budget.bytes == 0 || budget.origin != committed.origin()))
+    budget = {committed.origin(), read_budget(disk_, run, committed)};
+  return budget.bytes;
+}
+
+void SegmentRoom::require_within_cap(const std::string& run, uint64_t bytes, const Logs& logs) {
+  if (bytes <= kLeastCapBytes) return;
+  const std::scoped_lock lock(mutex_);
+  const uint64_t cap = cap_on_segments(logs.contains(run) ? budget_of(run, logs.at(run)) : 0);
+  if (bytes > cap)
+    throw Error("the sealed rows of run {} have reached their cap of {} bytes", run, cap);
+}
+
 uint64_t SegmentRoom::owed_to(const Logs& logs) {
   std::erase_if(budgets_, [&](const auto& entry) { return !logs.contains(entry.first); });
   uint64_t owed = 0;
   for (const auto& [run, committed] : logs) {
     if (committed.records() == 0 || committed.ended()) continue;
-    Budget& budget = budgets_[run];
-    if (budget.bytes == 0 || budget.origin != committed.origin())
-      budget = {committed.origin(), budget_of(disk_, run, committed)};
-    owed += std::min(budget.bytes - std::min(budget.bytes, committed.bytes()), kMostOwedBytes);
+    const uint64_t budget = budget_of(run, committed);
+    owed += std::min(budget - std::min(budget, committed.bytes()), kMostOwedBytes);
   }
   return owed;
 }

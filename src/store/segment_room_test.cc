@@ -16,5 +16,11 @@ TEST(SegmentRoom, IsLittleOnADiskThatIsJustTooSmallAndHalfOfOneThatIsFarTooSmall
   EXPECT_EQ(room_for_segments(100, 1000), 50);
 }
 
+TEST(SegmentRoom, OfOneRunIsItsBudgetUnlessThatIsTinyOrUnknown) {
+  EXPECT_EQ(cap_on_segments(10'000'000'000), 10'000'000'000);
+  EXPECT_EQ(cap_on_segments(10'000), 32'000'000);
+  EXPECT_EQ(cap_on_segments(0), 1'000'000'000);
+}
+
 }  // namespace
 }  // namespace laggard::store

@@ -26,6 +26,13 @@ std::string draft_path(const std::string& run, const std::string& name) {
   return segment_path(kDraftMark + run, name);
 }
 
+// One file that cannot be read must not keep a store from starting.
+uint64_t size_on(Disk& disk, const std::string& run, const std::string& name) try {
+  return disk.size(segment_path(run, name));
+} catch (const Error&) {
+  return 0;
+}
+
 format::RecordHead head_at(const RunFiles& files, uint64_t offset, uint64_t end) {
   const std::string record = files.read_records(offset, end, 1);
   std::string_view rest = record;
@@ -88,8 +95,16 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const
       own_age_(context.io) {
   if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
   for (const auto& [run, names] : std::map(held_)) {
+    for (const std::string& name : names) note_size(run, name, size_on(context_.disk, run, name));
     if (run.starts_with(kDraftMark)) drop_all(run);
   }
+}
+
+void SegmentShelf::note_size(const std::string& run, const std::string& name, uint64_t bytes) {
+  const std::string path = segment_path(run, name);
+  run_bytes_[run] += bytes - std::exchange(sizes_[path], bytes);
+  if (bytes == 0) sizes_.erase(path);
+  if (run_bytes_[run] == 0) run_bytes_.erase(run);
 }
 
 bool SegmentShelf::holds(const std::string& run, const std::string& name) const {
@@ -141,6 +156,7 @@ void SegmentShelf::answer_browse(const net::Address& from, const SegmentMessage&
        ++run) {
     const std::set<std::string>& names = run->second;
     page.set_run(run->first);
+    page.set_run_bytes(run_bytes_.contains(run->first) ? run_bytes_.at(run->first) : 0);
     for (auto name = run->first == question.run() ? names.upper_bound(question.name())
                                                   : names.begin();
          name != names.end() && std::cmp_less(page.names_size(), context_.options.runs_in_a_page);
@@ -229,12 +245,17 @@ SegmentRoom::Logs SegmentShelf::growing_logs(const std::string& run) const {
 }
 
 // A failure is no problem of the store's: a segment may be too large for a disk that takes records.
-// A peer's copy may have been confirmed, so it is not refused for the logs' sake.
+// A peer's copy may have been confirmed, so it is refused neither for the logs' sake nor for its
+// run's cap.
 void SegmentShelf::put(const std::shared_ptr<Job>& job) {
   const SegmentMessage& message = job->message;
+  note_size(message.run(), message.name(), message.bytes().size());
   const auto write = [job, &message, &disk = context_.disk, room = room_,
+                      run_bytes =
+                          job->done || message.is_only_copy() ? 0 : run_bytes_[message.run()],
                       logs = job->done ? SegmentRoom::Logs() : growing_logs(message.run())] {
     if (!is_called(message.bytes(), message.name())) throw Error("it is misnamed");
+    room->require_within_cap(message.run(), run_bytes, logs);
     const std::string draft = draft_path(message.run(), message.name());
     try {
       room->write(draft, message.bytes(), logs);
@@ -255,6 +276,8 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
       if (held_[message.run()].insert(message.name()).second)
         ages_.try_emplace(segment_path(message.run(), message.name()), context_.io);
       swept_.erase(message.run());
+    } else if (!has_file(message.run(), message.name())) {
+      note_size(message.run(), message.name(), 0);
     }
     if (job->done) {
       job->done(is_synced);
@@ -304,6 +327,7 @@ void SegmentShelf::drop(const std::shared_ptr<Job>& job) {
 
 void SegmentShelf::forget(const SegmentMessage& message) {
   damaged_.erase(segment_path(message.run(), message.name()));
+  note_size(message.run(), message.name(), 0);
   ages_.erase(segment_path(message.run(), message.name()));
   held_[message.run()].erase(message.name());
   if (!held_[message.run()].empty()) return;

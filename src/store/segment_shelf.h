@@ -58,6 +58,7 @@ class SegmentShelf {
   void put(const std::shared_ptr<Job>& job);
   void get(const std::shared_ptr<Job>& job);
   void drop(const std::shared_ptr<Job>& job);
+  void note_size(const std::string& run, const std::string& name, uint64_t bytes);
   void forget(const SegmentMessage& message);
   void finish(const Job& job);
 
@@ -68,6 +69,9 @@ class SegmentShelf {
   std::string problem_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
   std::map<std::string, Stopwatch> ages_;              // By path, unless it was here at the start.
+  // Of those that are held or being written: by path, and their sums by run.
+  std::map<std::string, uint64_t> sizes_;
+  std::map<std::string, uint64_t> run_bytes_;
   const Stopwatch own_age_;
   std::set<std::string> damaged_;  // The paths of some of those.
   std::set<std::string> swept_;    // Ended runs that have been looked at.

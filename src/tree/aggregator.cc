@@ -41,6 +41,7 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
                        const RunSettings& settings, CrashGuard* guard)
     : io_(io),
       cluster_(std::move(cluster)),
+      own_aggregators_(digest_of_own_aggregators(cluster_)),
       index_(index),
       settings_(settings),
       guard_(guard),
@@ -64,7 +65,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(service, bytes, cluster_.run);
-             message && !plan_.is_of_another_job(message->plan())) {
+             message && !plan_.is_of_another_job(message->plan(), own_aggregators_)) {
     if (plan_.clock().is_started(io_.now()) || !is_stale_hearsay(*message, io_.calendar()))
       plan_.clock().hear(message->run_clock_ns(), io_.now());
     has_heard_others_ = true;
@@ -299,6 +300,7 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
   }
   if (ranks_heard_ == 0 && hello.ranks() != 0) {
     ranks_heard_ = hello.ranks();
+    ring_heard_ = hello.ring();
     reply_to_root();
   }
   holds_rings_back_ |= hello.holds_rings_back();
@@ -379,6 +381,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
   wire::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
   reply.set_aggregator(index_);
   reply.set_ranks(ranks_heard_);
+  reply.set_ring(ring_heard_);
   reply.set_flush_through(flush_through_);
   reply.set_flush_asked_ns(flush_asked_ns_);
   reply.set_lacks_memory(std::exchange(lacks_memory_, false));

@@ -91,6 +91,7 @@ class Aggregator : public net::Node, private Outbox {
 
   net::Io& io_;
   net::Cluster cluster_;
+  const uint32_t own_aggregators_;
   const uint32_t index_;
   const RunSettings settings_;
   CrashGuard* const guard_;
@@ -102,6 +103,7 @@ class Aggregator : public net::Node, private Outbox {
   LinkGauge link_gauge_;
   std::shared_ptr<Root> root_;
   RollMemory roll_;
+  int64_t ring_heard_ = 0;  // Whose hello told the number of ranks.
   int64_t launched_ns_ = INT64_MAX;
   int64_t heard_running_ns_ = 0;  // As in the last heartbeat that told.
   wire::Ranks missed_;            // As in the last heartbeat.

@@ -1,7 +1,9 @@
 #include "tree/control.h"
 
+#include "model/sequences.h"
 #include "net/event_loop.h"
 #include "tree/timing.h"
+#include "tree/wire/gone.h"
 #include "tree/wire/plan.h"
 
 namespace laggard::tree {
@@ -9,6 +11,8 @@ namespace {
 
 constexpr net::Time kTick = 10ms;
 constexpr net::Time kSearchPause = 125ms;
+// A host that has only just gone may have taken the root along.
+constexpr net::Time kPatienceWithProof = 20s;
 
 }  // namespace
 
@@ -68,12 +72,27 @@ class RootWatcher : public net::Node {
     return latest_;
   }
 
+  Declared declare(wire::Gone gone) {
+    *ask_.add_gone() = std::move(gone);
+    ask_.set_rouses(true);
+    declared_at_ = loop_.now();
+    const auto is_taken = [this] { return latest_ && !latest_->status().gone_ranks().empty(); };
+    loop_.run_until(*this, is_taken, kPatienceWithProof);
+    if (!latest_) return {};
+    return {true, mapped(latest_->status().gone_ranks(), [](const format::RankRange& range) {
+              return RankRange{range.first(), range.count()};
+            })};
+  }
+
  private:
   bool has_news() const { return latest_ && !(ask_.rouses() && latest_->status().is_stale()); }
   void ask(uint32_t aggregator) {
     wire::Message message;
     *message.mutable_ask() = ask_;
     message.mutable_ask()->set_follows(true);
+    for (wire::Gone& gone : *message.mutable_ask()->mutable_gone()) {
+      if (gone.has_ago_ns()) gone.set_ago_ns(gone.ago_ns() + (loop_.now() - declared_at_).count());
+    }
     post(loop_, cluster_.aggregators[aggregator], cluster_.run, plan_, std::move(message));
   }
 
@@ -81,7 +100,7 @@ class RootWatcher : public net::Node {
   net::Cluster cluster_;
   Plan plan_;
   std::optional<wire::Message> latest_;
-  net::Time answered_at_, asked_at_{}, searched_at_{};
+  net::Time answered_at_, asked_at_{}, searched_at_{}, declared_at_{};
   uint32_t contact_ = 0;
   wire::Ask ask_;
 };
@@ -89,6 +108,11 @@ class RootWatcher : public net::Node {
 bool watch_run(const net::Cluster& cluster,
                const std::function<NextMove(const RunProgress&)>& decide) {
   return RootWatcher(cluster).follow(decide);
+}
+
+Declared declare_gone(const net::Cluster& cluster, const std::string& host,
+                      const std::vector<RankRange>& ranks, std::optional<net::Time> ago) {
+  return RootWatcher(cluster).declare(word_of_gone(host, ranks, ago));
 }
 
 RootContact::RootContact(const net::Cluster& cluster)

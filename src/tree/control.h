@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "model/range.h"
 #include "net/cluster.h"
 #include "tree/wire/tree.pb.h"
 
@@ -30,6 +31,15 @@ enum class NextMove {
 // Returns true once the run's end is saved, or false once `decide` says kLeave.
 bool watch_run(const net::Cluster& cluster,
                const std::function<NextMove(const RunProgress&)>& decide);
+
+struct Declared {
+  bool has_root = false;
+  std::vector<RankRange> ranks;  // That the log now has as gone. None if the root found none.
+};
+// Tells the root that `host`, which may be unnamed, is gone with those ranks. They had ended so
+// long `ago`, or else when they fell silent. It waits until that is saved, or seems never to be.
+Declared declare_gone(const net::Cluster& cluster, const std::string& host,
+                      const std::vector<RankRange>& ranks, std::optional<net::Time> ago);
 
 class RootWatcher;
 

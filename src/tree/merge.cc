@@ -123,6 +123,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_active(into.active() + higher.active());
   into.set_some_ended(into.some_ended() || higher.some_ended());
   into.set_launch(into.launch() + higher.launch());
+  into.set_has_first_ring(into.has_first_ring() || higher.has_first_ring());
   into.set_died(into.died() || higher.died());
   into.set_some_status_unknown(into.some_status_unknown() || higher.some_status_unknown());
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));

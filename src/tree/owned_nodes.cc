@@ -223,7 +223,9 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
 
 TileAnswers::Start OwnedNodes::worker(TreeNode node, const TileBuffer& tile) {
   return [this, node, &tile](const wire::Task& task, std::shared_ptr<Answer> answer) {
-    compute(node, std::move(answer), [view = tile.view(steps_of(task)), task] {
+    std::optional<TileView> frozen = tile.view(steps_of(task));
+    if (frozen) frozen->taken_at = roll_call_at();
+    compute(node, std::move(answer), [view = std::move(frozen), task] {
       return view ? do_tile_task(task, *view) : wire::Result{};
     });
   };

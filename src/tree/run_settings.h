@@ -27,6 +27,9 @@ struct RunSettings {
   bool waits_while_rings_last = true;
   // A smaller run costs its ranks little as it is.
   uint32_t least_resting_ranks = 64;
+  // The user's word that no earlier attempt had this run's name. Its ranks may then run one after
+  // another, so that some were sealed before the others began.
+  bool takes_earlier_rows = false;
 
   Tiling tiling(uint32_t ranks, size_t aggregators = 1) const;
 };

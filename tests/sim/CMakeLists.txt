@@ -13,6 +13,7 @@ laggard_test(simulation_test
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
                      held_copies_test.cc only_copies_test.cc outages_test.cc slow_links_test.cc
                      ways_to_a_trace_test.cc
+                     gone_hosts_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.
@@ -38,6 +39,7 @@ math(EXPR seeds_with_full_hosts "${seeds_per_test} / 5")
 add_test(NAME simulation.full_hosts COMMAND simulation --full-hosts --count ${seeds_with_full_hosts})
 add_test(NAME simulation.slow_links COMMAND simulation --slow-links --count ${seeds_per_test})
 add_test(NAME simulation.false_alarm COMMAND simulation --false-alarm --count ${seeds_per_test})
+add_test(NAME simulation.rebooted COMMAND simulation --rebooted --count ${seeds_per_test})
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})

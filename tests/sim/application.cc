@@ -247,6 +247,19 @@ std::unique_ptr<net::Node> Application::make_agent(net::Io& io, const net::Clust
                                        std::make_unique<Finder>(*this, host), keep_on_disk);
 }
 
+std::unique_ptr<net::Node> Application::make_agent_after_reboot(net::Io& io,
+                                                                const net::Cluster& cluster,
+                                                                uint32_t host,
+                                                                std::function<Time()> uptime) {
+  struct NoRings : RingFinder {
+    std::vector<std::unique_ptr<Ring>> find_new() override { return {}; }
+  };
+  auto agent =
+      std::make_unique<tree::Agent>(io, cluster, host_name(host), std::make_unique<NoRings>());
+  agent->know_uptime(std::move(uptime));
+  return agent;
+}
+
 salvage::FindOnDisk Application::disk() const {
   // As in a real folder, each is found once.
   return [this, given = std::set<std::string>()](std::span<const RankRange> ranks) mutable {
@@ -283,6 +296,14 @@ bool Application::has_open_ends() const {
   return std::ranges::any_of(processes_, [&](const Process& process) {
     return process.state == State::kHung || process.state == State::kLost ||
            hosts_[process.host].is_lost();
+  });
+}
+
+bool Application::has_ends_without_proof() const {
+  return std::ranges::any_of(processes_, [&](const Process& process) {
+    const Host& host = hosts_[process.host];
+    return !host.is_proven_gone() &&
+           (process.state == State::kHung || process.state == State::kLost || host.is_lost());
   });
 }
 

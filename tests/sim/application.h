@@ -25,6 +25,7 @@ struct Host {
   std::vector<std::string> segments;  // On a disk that outlasts the host.
 
   bool is_lost() const { return left_at && stay.end == Stay::End::kLost; }
+  bool is_proven_gone() const { return is_lost() && stay.proven_at(); }
 };
 
 class Application {
@@ -32,6 +33,11 @@ class Application {
   Application(World& world, const Scenario& scenario);
 
   std::unique_ptr<net::Node> make_agent(net::Io& io, const net::Cluster& cluster, uint32_t host);
+  // For a host that has rebooted, and so has no rings.
+  static std::unique_ptr<net::Node> make_agent_after_reboot(net::Io& io,
+                                                            const net::Cluster& cluster,
+                                                            uint32_t host,
+                                                            std::function<Time()> uptime);
   // For an aggregator, which sees the disk that outlasts the hosts.
   salvage::FindOnDisk disk() const;
   // All of a host's rings as one segment, as its supervisor makes it. Empty if it has none.
@@ -50,6 +56,8 @@ class Application {
   bool stopped() const;
   // Whether only a user can end the run, since some process will never be seen to end.
   bool has_open_ends() const;
+  // The same, but for those whose host will be proven gone.
+  bool has_ends_without_proof() const;
   uint64_t longest_steps() const;
 
   static std::string host_name(uint32_t host) { return "host" + std::to_string(host); }

@@ -3,14 +3,26 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/agent.h"
+#include "format/file_log.h"
+#include "model/sequences.h"
 #include "salvage/keeping_aggregator.h"
 #include "salvage/own_copies.h"
 #include "sim/clients.h"
 #include "sim/remains.h"
 #include "sim/violation.h"
+#include "store/remains.h"
 #include "tree/aggregator.h"
+#include "tree/wire/gone.h"
 
 namespace laggard::sim {
+namespace {
+
+bool is_spent(const std::string& log) {
+  const auto heads = format::open_memory_log(std::make_shared<std::string>(log))->heads(0);
+  return !heads.empty() && store::manifest_of(heads.back(), "").has_exhausted();
+}
+
+}  // namespace
 
 Deployment::Deployment(World& world, const Scenario& scenario)
     : world(world),
@@ -59,7 +71,7 @@ Deployment::Deployment(World& world, const Scenario& scenario)
 }
 
 void Deployment::let_go(uint32_t host) {
-  if (application.hosts()[host].stay.end == Stay::End::kLost) return remove_host(host);
+  if (application.hosts()[host].stay.end == Stay::End::kLost) return lose(host);
   agents[host]->has_send_queues = scenario.has_full_hosts;
   scenario.has_full_hosts ? await_sealing(host, 0, 0s, 0) : ask_to_stop(host, 0);
 }
@@ -79,6 +91,35 @@ void Deployment::await_sealing(uint32_t host, uint64_t life, Time awake_for,
   world.after(kLook, [=, this, life = agent.life()] {
     await_sealing(host, life, awake_for + kLook, segment_messages);
   });
+}
+
+void Deployment::lose(uint32_t host) {
+  const Stay& stay = application.hosts()[host].stay;
+  remove_host(host);
+  if (stay.boots_after)
+    world.after(*stay.boots_after, [this, host] { start_agent_without_rings(host, world.now()); });
+  if (stay.is_declared_after)
+    world.after(*stay.is_declared_after, [this, host] { declare_gone(host, 0s); });
+}
+
+void Deployment::start_agent_without_rings(uint32_t host, Time booted_at) {
+  const auto uptime = [this, booted_at] { return world.now() - booted_at; };
+  world
+      .add(fmt::format("agent{}-{}", host, world.machines().size()), 100ms,
+           [=, this](Machine& machine) {
+             return Application::make_agent_after_reboot(machine, cluster, host, uptime);
+           })
+      .start();
+}
+
+void Deployment::declare_gone(uint32_t host, std::optional<Time> ago) {
+  const auto ranks = mapped(application.hosts()[host].ranks, [](uint32_t rank) {
+    return RankRange{rank, 1};
+  });
+  tree::wire::Ask ask;
+  ask.set_rouses(true);
+  *ask.add_gone() = tree::word_of_gone(Application::host_name(host), ranks, ago);
+  start_asking(ask);
 }
 
 void Deployment::remove_host(uint32_t host) {
@@ -126,7 +167,13 @@ std::string Deployment::finish_run(Time healed_at) {
   world.run_until(world.now() + kTimeToFinish, [&] {
     return run_history.ended() || std::ranges::none_of(application.hosts(), is_leaving);
   });
-  if (application.has_open_ends()) {
+  for (const Host& host : application.hosts()) {
+    if (host.is_proven_gone())
+      world.run_until(*host.stay.proven_at() + kRecoveryTime, [&] { return run_history.ended(); });
+  }
+  // A budget that is spent has no room for a proof.
+  if (application.has_ends_without_proof() ||
+      (application.has_open_ends() && scenario.short_of_budget && is_spent(run_history.log()))) {
     world.run_until(healed_at + 5s);
     tree::wire::Ask ask;
     ask.set_end_run(true);
@@ -168,7 +215,7 @@ void Deployment::replace_store(uint32_t index) {
 
 void Deployment::start_asking(const tree::wire::Ask& ask) {
   world
-      .add("asker", 200ms,
+      .add(fmt::format("asker{}", world.machines().size()), 200ms,
            [this, ask](Machine& machine) { return make_asker(machine, cluster, ask); })
       .start();
 }

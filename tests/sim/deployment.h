@@ -21,6 +21,10 @@ struct Deployment {
 
   // Puts a store with an empty disk at a new address. The old one is left as it is.
   void replace_store(uint32_t index);
+  // The host of that name has been up since `booted_at`, and starts an agent that finds no ring.
+  void start_agent_without_rings(uint32_t host, Time booted_at);
+  // As the operator does, until the run's end.
+  void declare_gone(uint32_t host, std::optional<Time> ago);
   void start_asking(const tree::wire::Ask& ask);
   // Waits for the application and then for the run's end, which it asks for if a user would have
   // to. Throws Violation if either does not come. Returns the trace.
@@ -51,6 +55,7 @@ struct Deployment {
 
  private:
   void let_go(uint32_t host);
+  void lose(uint32_t host);
   void remove_host(uint32_t host);
   void await_sealing(uint32_t host, uint64_t life, Time awake_for, uint64_t segment_messages);
   void ask_to_stop(uint32_t host, uint64_t asked_life);

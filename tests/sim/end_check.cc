@@ -24,6 +24,13 @@ std::vector<uint32_t> ranks_in(const std::vector<RankRange>& ranges) {
 void check_departures(const Evidence& evidence) {
   for (const Departure& departure : evidence.trace.presence().departures()) {
     for (const uint32_t rank : ranks_in(departure.ranks)) {
+      if (evidence.is_written_off(evidence.processes()[rank])) {
+        require(evidence.scenario.is_timed() ||
+                    departure.step >= evidence.processes()[rank].steps.size() ||
+                    departure.step == evidence.trace.steps(),
+                "lost rank {} is absent from step {}, which it recorded", rank, departure.step);
+        continue;
+      }
       require(evidence.processes()[rank].way_of_end() == departure.how,
               "rank {} is wrongly said to have {}", rank, query::verb_of(departure.how));
       const uint64_t steps = evidence.processes()[rank].steps.size();
@@ -43,6 +50,9 @@ void check_places_of_the_dead(const Evidence& evidence) {
         (evidence.scenario.short_of_budget && some.region == format::kUnknownRegion))
       continue;
     for (const uint32_t rank : ranks_in(some.ranks)) {
+      if (some.region == format::kUnknownRegion && some.state == Whereabouts::State::kEnded &&
+          evidence.host_of(evidence.processes()[rank]).is_proven_gone())
+        continue;
       require(some.region == last_region_of(evidence.processes()[rank]),
               "at the end, rank {} is said to have died in '{}'", rank, some.region);
       require(
@@ -61,13 +71,16 @@ void check_places_of_the_dead(const Evidence& evidence) {
 }
 
 void check_death(const Evidence& evidence, const Death& death, const Process& process) {
-  require(process.state == State::kDied, "rank {} is among the dead", process.rank);
+  require(process.state == State::kDied ||
+              (evidence.host_of(process).is_proven_gone() && death.status_unknown),
+          "rank {} is among the dead", process.rank);
   require(process.is_status_told || death.status_unknown, "rank {} is said to have died",
           process.rank);
   const std::string region = last_region_of(process);
   require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
           process.rank, region, death.region.value_or(""));
   if (!evidence.has_true_times()) return;
+  if (!process.has_ring()) return;  // It was lost before it began.
   const Time at = process.clock.time_at(process.end_ns);
   // Rows that are handed in say only when they end, so such a run starts with its first step's end.
   const Time slack =

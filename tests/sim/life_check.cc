@@ -7,6 +7,8 @@ namespace {
 
 // Of a host's rows, at most so many seconds' worth may be lost with it.
 constexpr Time kLostWithAHost = 3s;
+// For the proof to reach the root, and for the doubt about the pace of the lost ranks.
+constexpr Time kDoubtAfterProof = 10s;
 
 }  // namespace
 
@@ -45,6 +47,22 @@ bool Evidence::may_be_lost(const Process& process, Time recorded_at) const {
   const Host& host = host_of(process);
   return host.is_lost() && (recorded_at > *host.left_at - kLostWithAHost ||
                             recorded_at < faults.ended_at + kRecoveryTime);
+}
+
+bool Evidence::is_written_off(const Process& process) const {
+  return host_of(process).is_proven_gone() &&
+         std::ranges::any_of(trace.presence().departures(), [&](const Departure& some) {
+           return some.how == ProcessState::kEnded &&
+                  !overlap(some.ranks, {{process.rank, 1}}).empty();
+         });
+}
+
+// A proof takes effect when a root gets it, and a deadline may give up steps until then.
+Time Evidence::end_of_loss(const Host& host) const {
+  // The doubt is measured on the run's clock, so it grows if that is put forward.
+  if (!host.is_proven_gone() || faults.moved_clocks || faults.reset_run_clock) return Time::max();
+  return std::max(*host.stay.proven_at(), faults.ended_at + kRecoveryTime) + kDoubtAfterProof +
+         3 * scenario.step_time;
 }
 
 bool names(const query::Gap& gap, uint32_t rank) {

@@ -32,6 +32,10 @@ struct Evidence {
   bool is_overdue(Time recorded_at) const;
   // Whether a lost host may have taken along what the process recorded at that time.
   bool may_be_lost(const Process& process, Time recorded_at) const;
+  // Whether its host is proven gone, and the trace has it depart for that reason.
+  bool is_written_off(const Process& process) const;
+  // A lost host may cost no step that the others began after this. Without a proof it is never.
+  Time end_of_loss(const Host& host) const;
 };
 
 class LifeCheck {

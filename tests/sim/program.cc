@@ -78,6 +78,18 @@ void give_back(Program& program, uint32_t host, const Scenario& scenario, Random
   program.stays[host] = {Stay::End::kGivenBack, random.one_in(2) ? 0s : random.between(0s, 3s)};
 }
 
+// Faults may take all that knew the host's name and last word. Then only the operator can tell.
+void plan_proof(Stay& stay, const Scenario& scenario, Random& random) {
+  const Time after = random.spread(100ms, 25s),
+             calm_after = scenario.storm + kRecoveryTime - stay.time;
+  if (random.one_in(4)) {
+    stay.is_declared_after = after;
+    return;
+  }
+  stay.boots_after = after;
+  if (calm_after > 0s) stay.is_declared_after = std::max(after, calm_after) + 10s;
+}
+
 // One host with ranks always stays, and it is the first rank's.
 void plan_stays(Program& program, const Scenario& scenario, Random& random) {
   const auto any_other_host = [&]() -> std::optional<uint32_t> {
@@ -91,8 +103,10 @@ void plan_stays(Program& program, const Scenario& scenario, Random& random) {
   };
   if (const auto host = scenario.gives_back_host ? any_other_host() : std::nullopt)
     give_back(program, *host, scenario, random);
-  if (const auto host = scenario.loses_host ? any_other_host() : std::nullopt)
+  if (const auto host = scenario.loses_host ? any_other_host() : std::nullopt) {
     program.stays[*host] = {Stay::End::kLost, random.between(kAllStarted, scenario.length())};
+    if (scenario.proves_loss) plan_proof(program.stays[*host], scenario, random);
+  }
 }
 
 }  // namespace

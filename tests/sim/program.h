@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "model/schedule.h"
@@ -50,6 +51,16 @@ struct Stay {
   End end = End::kNone;
   // A host is lost at this time. One is given back so long after its last rank has ended.
   Time time{};
+  // A lost one may boot again so much later, and start an agent. Or the operator says then that it
+  // is gone.
+  std::optional<Time> boots_after{};
+  std::optional<Time> is_declared_after{};
+
+  // The time from which the run has proof of its end, if ever.
+  std::optional<Time> proven_at() const {
+    if (!boots_after && !is_declared_after) return std::nullopt;
+    return time + std::max(boots_after.value_or(0s), is_declared_after.value_or(0s));
+  }
 };
 
 struct Program {

@@ -63,6 +63,8 @@ class RowLifeCheck final : public LifeCheck {
   Cause::Cause true_lack(const Process& process, uint64_t step) const {
     const uint64_t steps = process.steps.size();
     if (step < steps) return process.steps[step].dropped ? Cause::RING_FULL : Cause::UNKNOWN;
+    if (evidence_.is_written_off(process) && !evidence_.trace.presence().has(process.rank, step))
+      return Cause::UNKNOWN;
     if (!process.has_known_end()) return Cause::MISSING;
     return process.state == State::kDied && step == steps ? process.cause_of_its_gap()
                                                           : Cause::UNKNOWN;
@@ -76,11 +78,36 @@ class RowLifeCheck final : public LifeCheck {
                                               : process.clock.time_at(process.end_ns));
   }
 
+  void check_cost_of_loss(uint64_t step, const query::Gap& gap) const {
+    Time first_ended = Time::max();
+    for (const Process& process : evidence_.processes()) {
+      if (step >= process.steps.size()) continue;
+      first_ended = std::min(first_ended, process.steps[step].ended_at);
+    }
+    bool is_named = false;
+    for (const Process& process : evidence_.processes()) {
+      if (!names(gap, process.rank)) continue;
+      const Host& host = evidence_.host_of(process);
+      require(gap.cause != Cause::HOST_LOST || host.is_proven_gone(),
+              "the gap at step {} says that the host of rank {} was lost", step, process.rank);
+      is_named |=
+          host.is_proven_gone() && (step >= process.steps.size() || may_be_lost(process, step));
+      // Gaps that follow each other are joined, and may name a rank that hangs too.
+      require(first_ended == Time::max() || first_ended <= evidence_.end_of_loss(host) ||
+                  (gap.cause == Cause::MISSING && evidence_.application.has_ends_without_proof()),
+              "step {} is a gap long after its host was proven gone", step);
+    }
+    require(gap.cause != Cause::HOST_LOST || is_named,
+            "step {} is a gap though its lost host had sent it", step);
+  }
+
   void check_gap(uint64_t step, const query::Gap& gap) const {
     const Scenario& scenario = evidence_.scenario;
     if (gap.cause == Cause::BUDGET) {
       return require(scenario.short_of_budget, "step {} is lost to an ample budget", step);
     }
+    if (gap.cause == Cause::HOST_LOST || gap.cause == Cause::MISSING) check_cost_of_loss(step, gap);
+    if (gap.cause == Cause::HOST_LOST) return;
     bool is_true = false, is_named = gap.more_missing, is_lacking = false, may_have_gone = false;
     Time first_ended = Time::max();
     for (const Process& process : evidence_.processes()) {

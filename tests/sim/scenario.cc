@@ -185,6 +185,23 @@ Scenario draw_with_full_hosts(Random& random) {
   return s;
 }
 
+// The program outlasts the faults by so much that a host may also be lost in a calm, and that steps
+// follow any proof.
+void prove_a_loss(Scenario& s) {
+  constexpr Time kLonger = kRecoveryTime + 45s;
+  s.loses_host = s.proves_loss = true;
+  s.patient = false;
+  if (s.is_timed()) {
+    s.phases.push_back({Gait::kEqual, std::max(s.length(), s.storm) + kLonger});
+    s.ring_rows *= 2;
+    return;
+  }
+  const uint64_t steps = std::exchange(s.steps, (s.storm + kLonger) / s.step_time);
+  s.settings.expected_steps = s.settings.expected_steps * s.steps / steps;
+  if (s.short_of_budget) s.settings.budget_bytes = s.settings.budget_bytes * s.steps / steps;
+  if (s.kind != Scenario::Kind::kTight) s.ring_rows = 2 * s.steps + 256;
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random, const Choices& chosen) {
@@ -198,6 +215,11 @@ Scenario Scenario::draw(Random& random, const Choices& chosen) {
   scenario.has_counts = chosen.counts;
   add_ends(scenario, random);
   scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
+  if (!chosen.rebooted) return scenario;
+  if (scenario.hosts == 1 || (scenario.kind == Kind::kOneFault && !is_timed))
+    return draw(random, chosen);
+  scenario.is_killed = false;
+  prove_a_loss(scenario);
   return scenario;
 }
 
@@ -252,10 +274,13 @@ std::string Scenario::describe() const {
       "blocks of {}, {}rings of {}, deadline {} s{}, budget {}, faults for {} ms",
       kKinds.at(static_cast<size_t>(kind)), rough ? " and rough" : "",
       kEndings.at(static_cast<size_t>(ending)), gives_back_host ? ", a host is given back" : "",
-      loses_host ? ", a host is lost" : "", is_killed ? ", the job is killed" : "", ranks,
-      settings.tile_ranks, hosts, aggregators, program, step_time / 1ms, settings.block_steps,
-      patient ? "patient " : "", ring_rows, settings.deadline_seconds,
-      settings.waits_while_rings_last ? " at the end" : "", settings.budget_bytes, storm / 1ms);
+      proves_loss  ? ", a host is proven gone"
+      : loses_host ? ", a host is lost"
+                   : "",
+      is_killed ? ", the job is killed" : "", ranks, settings.tile_ranks, hosts, aggregators,
+      program, step_time / 1ms, settings.block_steps, patient ? "patient " : "", ring_rows,
+      settings.deadline_seconds, settings.waits_while_rings_last ? " at the end" : "",
+      settings.budget_bytes, storm / 1ms);
 }
 
 }  // namespace laggard::sim

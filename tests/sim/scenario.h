@@ -31,6 +31,7 @@ struct Choices {
   bool slow_links = false;   // Links are thin or lose packets.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
   bool full_hosts = false;   // One with over a hundred ranks is given back, and must seal unasked.
+  bool rebooted = false;     // A host is lost and later proven gone, and the program goes on.
 };
 
 struct Scenario {
@@ -46,6 +47,7 @@ struct Scenario {
   Ending ending = Ending::kAllFinish;
   bool gives_back_host = false;  // One whose ranks have ended early. Its rings go with it.
   bool loses_host = false;       // With its ranks and rings, and without a word.
+  bool proves_loss = false;      // That host reboots, or the operator says that it is gone.
   bool is_killed =
       false;  // With all its roles, when the faults would end. Salvage then ends the trace.
   uint32_t ranks = 1;

@@ -354,10 +354,34 @@ TEST(Segment, OfAnEarlierAttemptDoesNotStandInForALateHostWhateverTheCalendarsSa
   }
 }
 
+// Half a ring fills, and the run is told to end, while the retry's own host is still away.
+TEST(Segment, OfAnEarlierAttemptIsNeverTakenAndStays) {
+  const MemoryDisk::Image segments = segments_of_an_attempt();
+  Scenario scenario = host_far_ahead();
+  scenario.ring_rows = 1000;
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) part.starts_at = 1s;
+  };
+  NamedRun run(0, scenario);
+  for (Host& host : run.deployment.application.hosts()) host.clock.calendar_ahead += 1h;
+  for (Machine* store : run.deployment.stores) store->disk->restore(segments);
+  run.deployment.agents[1]->remove();
+  run.world.run_until(3min);
+  tree::wire::Ask ask;
+  ask.set_end_run(true);
+  run.deployment.start_asking(ask);
+  run.world.run_until(5min);
+  EXPECT_TRUE(run.trace().ended());
+  EXPECT_EQ(run.trace().block_count(), 0);
+  for (const auto& [path, bytes] : segments)
+    EXPECT_EQ(run.deployment.stores[0]->disk->durable(path), bytes);
+}
+
 // The first host has gone before the second one's rank begins.
-TEST(Segment, FromBeforeTheLaunchIsTakenBeforeARingFillsOrTheRootGivesUp) {
+TEST(Segment, FromBeforeTheLaunchIsTakenAtTheUsersWord) {
   for (const uint32_t ring_rows : {600, 4096}) {
     Scenario scenario = host_far_ahead();
+    scenario.settings.takes_earlier_rows = true;
     scenario.ring_rows = ring_rows;
     scenario.settings.deadline_seconds = 200;
     scenario.adapt = [adapt = scenario.adapt](Program& program) {

@@ -65,6 +65,7 @@ class TimedLifeCheck final : public LifeCheck {
     if (!is_of_deaths) next_own_step_.reset();
     follows_death_in_ticks_ = is_of_deaths && follows_tick_;
     follows_tick_ = false;
+    follows_lost_host_ |= window.gap->cause == Cause::HOST_LOST;
     end_stretch();
     follows_gap_ = has_gap_ = true;
   }
@@ -77,6 +78,7 @@ class TimedLifeCheck final : public LifeCheck {
     const bool by_clock = reader.block().cut() == query::Cut::kClock;
     (by_clock ? has_ticks_ : has_own_steps_) = true;
     if (by_clock) longest_tick_ = std::max(longest_tick_, Time(reader.block().tick_ns));
+    check_losses(window, by_clock);
     check_presence(window.steps.first);
     require(!by_clock || !follows_death_in_ticks_, "a death cost the tick before step {}",
             window.steps.first);
@@ -96,6 +98,11 @@ class TimedLifeCheck final : public LifeCheck {
   void take_end() override {
     end_stretch();
     check_length();
+    for (const Host& host : evidence_.application.hosts()) {
+      require(!follows_lost_host_ || last_known_life() <= evidence_.end_of_loss(host) ||
+                  evidence_.application.has_ends_without_proof(),
+              "nothing is saved after a host was proven gone");
+    }
     if (!evidence_.application.has_open_ends())
       check_end_of_apart(last_known_life() - life_of_run().first);
     if (!(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
@@ -182,9 +189,42 @@ class TimedLifeCheck final : public LifeCheck {
     }
   }
 
+  // A rank of a lost host is absent only from windows in which it recorded nothing. After its host
+  // is proven gone, windows are soon saved again.
+  void check_losses(const query::Window& window, bool by_clock) {
+    const auto times = trace_.times(window)[0];
+    const Time begin = life_of_run().first + Time(times.end_ns - times.wall_ns);
+    const bool has_true_times = evidence_.has_true_times() && !evidence_.faults.reset_run_clock &&
+                                !evidence_.faults.moved_clocks;
+    for (const Process& process : processes_) {
+      if (!evidence_.is_written_off(process) ||
+          trace_.presence().has(process.rank, window.steps.first) ||
+          written_off_.contains(process.rank))
+        continue;
+      if (!follows_lost_host_ && process.has_known_end()) continue;  // Its own end was heard.
+      written_off_.insert(process.rank);
+      require(by_clock ? !has_true_times || life_of(process).second <= begin + kTimesAgreeWithin
+                       : std::cmp_greater_equal(times.label, process.steps.size()),
+              "lost rank {} is absent from step {}, in which it lived", process.rank,
+              window.steps.first);
+    }
+    for (const Host& host : evidence_.application.hosts()) {
+      require(!follows_lost_host_ || !has_true_times ||
+                  begin - 2 * Time(times.wall_ns) <= evidence_.end_of_loss(host),
+              "the gap before step {} lasts until {} ms, long after its host was proven gone",
+              window.steps.first, begin / 1ms);
+    }
+    follows_lost_host_ = false;
+  }
+
   // Before the step is added to the lives.
   void check_presence(uint64_t step) const {
     for (const Process& process : processes_) {
+      if (written_off_.contains(process.rank)) {
+        require(values_[process.rank] == Values{}, "lost rank {} has values in step {}",
+                process.rank, step);
+        continue;
+      }
       if (!trace_.presence().has(process.rank, step)) {
         require(process.has_known_end() && values_[process.rank] == Values{},
                 "rank {} is absent from step {}, in which it lived", process.rank, step);
@@ -201,6 +241,7 @@ class TimedLifeCheck final : public LifeCheck {
   void move_on(uint64_t step, std::optional<size_t> own_step) {
     Time earliest = Time::max(), latest = Time::min();
     for (const Process& process : processes_) {
+      if (written_off_.contains(process.rank)) continue;
       Place& place = places_[process.rank];
       Values ns = values_[process.rank];
       const int64_t from_ns = place.ns, to_ns = place.ns += spent_in(ns);
@@ -285,6 +326,7 @@ class TimedLifeCheck final : public LifeCheck {
     if (!stretch || evidence_.faults.reset_run_clock) return;
     const auto [start, end] = life_of_run();
     for (const Process& process : processes_) {
+      if (written_off_.contains(process.rank)) continue;
       const auto [began, ended] = life_of(process);
       const Time lived = std::max(
           std::min(ended, start + stretch->end) - std::max(began, start + stretch->begin), Time{});
@@ -379,6 +421,8 @@ class TimedLifeCheck final : public LifeCheck {
         return process.fullest >= kPressedRing;
       case Cause::MISSING:
         return !process.has_known_end() || evidence_.host_of(process).is_lost();
+      case Cause::HOST_LOST:
+        return evidence_.host_of(process).is_proven_gone();
       case Cause::CLOCKS_APART:
         // Until its agent came, it cut its ticks by a calendar that is not the run's clock.
         return (!evidence_.scenario.calendars_agree ||
@@ -479,6 +523,8 @@ class TimedLifeCheck final : public LifeCheck {
   Time longest_tick_{};
   bool follows_tick_ = false;
   bool follows_death_in_ticks_ = false;
+  std::set<uint32_t> written_off_;  // The ranks of lost hosts that the windows have left behind.
+  bool follows_lost_host_ = false;
   bool follows_gap_ = false;
   bool has_gap_ = false;
   bool has_ticks_ = false;

@@ -43,7 +43,8 @@ void check_outline(const Evidence& evidence) {
           "the run is wrongly called {}", trace.state());
   for (const Process& process : evidence.processes()) {
     const std::string_view host = trace.hosts().name_of(process.rank);
-    require(trace.block_count() == 0 || host == Application::host_name(process.host),
+    require(trace.block_count() == 0 || host == Application::host_name(process.host) ||
+                (host.empty() && evidence.is_written_off(process)),
             "rank {} is on the wrong host", process.rank);
   }
 }

@@ -5,6 +5,7 @@
 #include "analysis/causes/hang.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
+#include "format/roll.h"
 
 namespace laggard::analysis {
 namespace {
@@ -70,7 +71,14 @@ void add_steps(const Report& report, std::vector<Unseen>& all) {
 
 void add_tails(const Report& report, std::vector<Unseen>& all) {
   if (!leaves_time_out(report)) return;
-  const bool finished = report.trace.state() == "finished" && report.trace.whereabouts().empty();
+  // A rank that has finished did not hang, and nothing is known of one that went with its host.
+  const auto may_hang = [](const Whereabouts& some) {
+    return some.state != Whereabouts::State::kFinished &&
+           (some.state != Whereabouts::State::kEnded || some.region != format::kUnknownRegion);
+  };
+  const auto& places = report.trace.whereabouts();
+  const bool finished =
+      places.empty() ? report.trace.state() == "finished" : std::ranges::none_of(places, may_hang);
   const bool may_have_hung = !finished && report.left_out_ns >= least_hang_ns(report.series);
   all.push_back(
       {"tails",

@@ -20,6 +20,7 @@
 #include "launch/site/slurm.h"
 #include "launch/successor.h"
 #include "model/error.h"
+#include "tree/wire/gone.h"
 
 namespace laggard::launch {
 namespace {
@@ -74,7 +75,7 @@ constexpr int kLauncherStops = SIGQUIT;
   StandInKeeper stand_in(options, log);
   HostNode node(loop, platform,
                 {name, loop.listening_address(), options.coordinator, rings.machine(), own_rack(),
-                 rings.inode()},
+                 rings.inode(), loop.now() - tree::own_uptime()},
                 launched_count(), memory);
 
   std::optional<Process> new_guard;

@@ -371,7 +371,10 @@ void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
         if (detour->is_in_memory) rings_->leave_behind();
         if (!failure.empty()) {
           rings_->leave_behind();
-          complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));
+          complain(
+              fmt::format("the last rows stay in {0}: {1}. Once a disk has room, add `--rows {0}` "
+                          "to `laggard close` on this host",
+                          folder.string(), failure));
         }
         done();
       });

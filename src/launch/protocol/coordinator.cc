@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/text.h"
+#include "tree/wire/gone.h"
 
 namespace laggard::launch {
 namespace {
@@ -62,12 +63,29 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
 void Coordinator::take_arrival(const net::Address& from, const wire::Arrival& arrival) {
   const wire::Seating seating = crews_.take_arrival(arrival);
   tell_seating(from, seating);
+  if (arrival.has_uptime_ns())
+    on_word_of_host(tree::word_of_reboot(arrival.host(), net::Time(arrival.uptime_ns())));
   masters_.add_alias(seating.host(), arrival.host());
   for (const std::string& address : arrival.ip_addresses())
     masters_.add_alias(seating.host(), address);
   // A foreman is not replaced on one host's word, since that host may be the one that was cut off.
   if (arrival.seating().foreman() == seating.foreman() && !crews_.at(seating.crew()).asked_at)
     give_orders(seating.crew(), true);
+}
+
+void Coordinator::on_word_of_host(const tree::wire::Gone& gone) {
+  for (Launch& launch : launches_) {
+    if (launch.supervisor && io_.now() - net::Time(gone.ago_ns()) > launch.assigned_at)
+      launch.supervisor->tell_of(gone);
+  }
+}
+
+bool Coordinator::misses_ranks() const {
+  return std::ranges::any_of(launches_, [](const Launch& launch) {
+    const Prober* prober =
+        launch.supervisor && !launch.supervisor->finished() ? launch.supervisor->prober() : nullptr;
+    return prober && prober->missed_ranks_for() > net::Time::zero();
+  });
 }
 
 // Hosts do not arrive again at a coordinator that has restarted.

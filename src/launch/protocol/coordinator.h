@@ -64,6 +64,8 @@ class Coordinator final : public net::Node {
   // if most of them had one.
   bool take_warning();
   void on_word_of_job(bool is_ending);
+  // A host has rebooted, or the batch system has taken it from the job.
+  void on_word_of_host(const tree::wire::Gone& gone);
 
   // Each launch has its outcome, and the hosts leave when they hear it. Only a host that was silent
   // can tell of a further launch, and then it is not over after all.
@@ -71,6 +73,8 @@ class Coordinator final : public net::Node {
   size_t host_count() const { return crews_.hosts(); }
   bool hosts_have_joined() const;  // Or the rest are no longer waited for.
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
+  // Whether the root of a launch that is not over has silent ranks.
+  bool misses_ranks() const;
   // Those that are out of touch, and may have rows or yet get some.
   std::vector<std::string> missed_hosts() const;
   // Some of those may have rows that are not saved, and its tracer has just been killed.

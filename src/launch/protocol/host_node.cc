@@ -166,6 +166,8 @@ void HostNode::tell_coordinator() {
   if (!message) return;
   if (message->has_arrival()) {
     message->mutable_arrival()->set_ring_folder(self_.ring_folder);
+    if (self_.booted_at)
+      message->mutable_arrival()->set_uptime_ns((io_.now() - *self_.booted_at).count());
     for (const std::string& address : platform_.ip_addresses())
       message->mutable_arrival()->add_ip_addresses(address);
   }

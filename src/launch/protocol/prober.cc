@@ -44,6 +44,11 @@ void Prober::probe(bool end_run) {
   message.mutable_ask()->set_end_run(end_run);
   message.mutable_ask()->set_rouses(assignment.ending() || flushes_);
   message.mutable_ask()->set_flushes(flushes_);
+  std::erase_if(gone_, [&](const auto& entry) { return io_.now() - entry.second.second > 1min; });
+  for (const auto& [host, word] : gone_) {
+    tree::wire::Gone& gone = *message.mutable_ask()->add_gone() = word.first;
+    gone.set_ago_ns(gone.ago_ns() + (io_.now() - word.second).count());
+  }
   const tree::wire::Plan& plan = plan_.wire();
   for (uint32_t index = 0; index < count; ++index) {
     const net::Address& address = assignment.aggregators(index).address();

@@ -32,6 +32,8 @@ class Prober {
   void probe(bool end_run);
   // Whether its questions also have the root save all whole steps at once.
   void set_flushing(bool flushes) { flushes_ = flushes; }
+  // Its questions say so for the next minute, which outlasts a change of root.
+  void tell_of(const tree::wire::Gone& gone) { gone_.try_emplace(gone.host(), gone, io_.now()); }
   // The stores' hosts get a report with each probe, and their silence is counted like a role's.
   void heard_from(const net::Address& address);
   // After a pause of this process, in which it could hear nobody.
@@ -93,6 +95,7 @@ class Prober {
   std::bitset<kStores> stores_with_end_;
   std::string store_problem_;
   bool flushes_ = false;
+  std::map<std::string, std::pair<tree::wire::Gone, net::Time>> gone_;  // By host, and since when.
 };
 
 }  // namespace laggard::launch

@@ -25,6 +25,7 @@ struct Identity {
   uint64_t machine = 0;
   uint32_t rack = 0;
   uint64_t ring_folder = 0;  // As in wire::Arrival.
+  std::optional<net::Time> booted_at{};
 
   bool coordinates() const { return address == coordinator; }
 };
@@ -56,6 +57,10 @@ class Supervisor {
   void take_as_published() { published_ = cluster_of(launch_); }
   // The application is over.
   void end(bool is_hurried);
+  // Passes on to the root that a host is gone. Only a watcher can.
+  void tell_of(const tree::wire::Gone& gone) {
+    if (prober_) prober_->tell_of(gone);
+  }
   // For a job that may be about to be killed, or may go on.
   void plan_interim_trace();
 

@@ -63,7 +63,9 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
   } else if (root->has_header() && root->progress().silent() > 0) {
     found["ranks"] = {
         fmt::format("ranks {} cannot be heard; {}", ranks_text(root->progress().silent_ranks()),
-                    advice.empty() ? "their rows wait in their rings" : advice),
+                    advice.empty() ? "their rows wait in their rings. If their host is gone, "
+                                     "`laggard gone` lets the run go on"
+                                   : advice),
         "all ranks are heard again"};
   }
   return found;

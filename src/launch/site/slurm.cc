@@ -235,6 +235,16 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
 
 Arguments slurm_question_of_state() { return question_about_job("%T"); }
 
+Arguments slurm_question_of_lost_nodes() {
+  constexpr const char* kScript = R"sh(set -e
+nodes=$({} | sed -n 's/^RUNNING=//p' | paste -sd,)
+[ -n "$nodes" ]
+left=$(scontrol show hostnames "$nodes")
+[ -n "$left" ]
+scontrol show hostnames "$SLURM_JOB_NODELIST" | grep -vxF "$left")sh";
+  return {"sh", "-c", fmt::format(kScript, shell_line(question_about_job("%T=%N")))};
+}
+
 // A time limit, scancel and preemption all make it that before they send SIGTERM.
 bool slurm_state_is_ending(const std::string& state) { return state.starts_with("COMPLETING"); }
 

@@ -24,6 +24,8 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
 
 // A command that prints the job's state.
 Arguments slurm_question_of_state();
+// One that prints the nodes which the job had at its start, and has no longer though it still runs.
+Arguments slurm_question_of_lost_nodes();
 bool slurm_state_is_ending(const std::string& state);
 std::optional<std::chrono::seconds> slurm_time_left();
 // Reads [[days-]hours:]minutes:seconds.

@@ -103,7 +103,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
   for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
     const RankRange own{rank++, 1};
     // For the run's length: see note_length().
-    if (task.census().is_last() && process.state == wire::Rows::RUNNING &&
+    if (task.census().is_last() && process.state == wire::Rows::RUNNING && !process.is_lost &&
         !process.was_heard_from_segment && process.open_region != kUnknownPlace)
       ends.set_last_departure_ns(std::max(ends.last_departure_ns(), process.reported_ns));
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
@@ -132,7 +132,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
       continue;
     }
     if (process.listed != Listed::kNot) continue;
-    ends.set_launch(ends.launch() + process.opened_unix_ns);
+    if (!process.is_lost) ends.set_launch(ends.launch() + process.opened_unix_ns);
     if (!process.broke_off() && process.opened_ns && process.end->has_ns())
       endings.last_finish_ns = std::max(endings.last_finish_ns, death_of(own, process).earliest_ns);
     if (process.broke_off())

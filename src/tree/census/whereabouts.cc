@@ -93,6 +93,13 @@ void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& prog
   for (uint32_t rank = tile.ranks().first; const HeardProcess& process : tile.processes()) {
     own.ranks = {{rank++, 1}};
     locate(process, own);
+    if (process.is_given_up(now) && !process.has_known_end()) {
+      add_place(places, {.ranks = own.ranks,
+                         .count = 1,
+                         .state = State::kEnded,
+                         .region = format::kUnknownRegion});
+      continue;
+    }
     const bool is_seen = process.is_in_touch(now) && process.open_region != kUnknownPlace;
     if (process.state == wire::Rows::RUNNING ? is_seen : process.has_known_end())
       add_place(places, own);

@@ -42,7 +42,7 @@ format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
     if (!may_be_cut) return format::Gap::UNKNOWN;
     return state == wire::Rows::ENDED ? format::Gap::PROCESS_ENDED : format::Gap::PROCESS_DIED;
   }
-  if (step >= next_step) return format::Gap::MISSING;
+  if (step >= next_step) return is_lost ? format::Gap::HOST_LOST : format::Gap::MISSING;
   return step < freed_until ? format::Gap::OUT_OF_REACH : format::Gap::RING_FULL;
 }
 

@@ -44,6 +44,7 @@ struct HeardProcess {
   wire::Rows::State state = wire::Rows::RUNNING;
   std::shared_ptr<const format::Life::End> end;  // Only its agent tells this.
   Listed listed = Listed::kNot;
+  bool is_lost = false;  // The roll says that its host is gone, and that no more rows will come.
   bool is_recalled = false;  // Only the roll says that it has ended.
   bool cuts_step = false;    // It broke off in step `recorded`, and has no row for it.
   // Nobody saw it die, so it may have lived in the ticks from `recorded` up to this one.
@@ -64,6 +65,8 @@ struct HeardProcess {
   uint64_t recorded = 0;
   uint64_t sealed_until = 0;                 // Its rows below are in a heard segment too.
   std::shared_ptr<const wire::Offer> offer;  // Until a step is settled.
+  uint64_t sealed_steps = 0;                 // A segment that is at hand has its rows up to there.
+  int64_t age_ns = 0;                        // At the end of its latest row.
   uint64_t dropped_until = 0;
   uint64_t freed_until = 0;        // For stores that have lost those steps since.
   std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
@@ -75,6 +78,7 @@ struct HeardProcess {
   net::Time heard_at{};
   bool was_heard_from_segment = false;  // Which is no sign that it still runs.
   int64_t reported_ns = 0;              // When it sent its latest message, on the run's clock.
+  int64_t agent_spoke_ns = 0;           // The same, but never for a segment.
   bool agent_leaves = false;
 
   const wire::Observation& observed() const {
@@ -86,6 +90,9 @@ struct HeardProcess {
   }
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   uint64_t end_of_rows() const { return std::min(next_step, recorded); }
+  bool hears_agent(net::Time now) const { return is_in_touch(now) && !was_heard_from_segment; }
+  // The word that its host is gone counts for nothing while its agent speaks.
+  bool is_given_up(net::Time now) const { return is_lost && !hears_agent(now); }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   ProcessState how() const { return static_cast<ProcessState>(state); }
   bool broke_off() const { return laggard::broke_off(how()); }

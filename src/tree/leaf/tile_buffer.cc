@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "model/endings.h"
 #include "tree/wire/row_packing.h"
 #include "tree/wire/squeezed_slabs.h"
 
@@ -40,6 +41,13 @@ bool only_counts_pass_limit(Slab slab, uint32_t row, const RegionTable& table) {
     some_pass = true;
   }
   return some_pass;
+}
+
+// Zero for a row without values.
+int64_t age_at_row(Slab slab, uint32_t row, const HeardProcess& process) {
+  const auto end_ns = static_cast<uint64_t>(slab.field(Field::kEndUnixNs).at(row));
+  const uint64_t age_ns = end_ns - process.opened_unix_ns;
+  return age_ns <= kLongestLifeNs ? static_cast<int64_t>(age_ns) : 0;
 }
 
 }  // namespace
@@ -89,6 +97,8 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
         widen_credit(std::min(2 * credit_steps_, lead_steps_));
       if (place->step >= released() + credit_steps_) continue;
       ++process->next_step;
+      if (process->next_step == process->recorded)
+        process->age_ns = std::max(process->age_ns, age_at_row(*slab, row, *process));
       // The roll has spoken for it, and the block must not depend on whether this came.
       if (process->listed != HeardProcess::Listed::kNot && place->step >= process->recorded)
         continue;

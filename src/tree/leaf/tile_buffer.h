@@ -30,6 +30,7 @@ struct TileView {
   std::vector<HeardProcess> processes;
   std::vector<std::vector<RowRun>> runs;  // Each step's cover all ranks. Already checked.
   std::vector<std::shared_ptr<const std::string>> storage;
+  net::Time taken_at{};  // For telling which agents are silent.
 
   std::span<const RowRun> runs_of(uint64_t step) const { return runs[step - steps.first]; }
 };

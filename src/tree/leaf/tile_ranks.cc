@@ -64,13 +64,17 @@ bool has_long_tail(const HeardProcess& process) {
 uint64_t launch_of(std::span<const HeardProcess> processes) {
   uint64_t sum = 0;
   for (const HeardProcess& process : processes) {
-    if (process.listed == Listed::kNot) sum += process.opened_unix_ns;
+    if (process.listed == Listed::kNot && !process.is_lost) sum += process.opened_unix_ns;
   }
   return sum;
 }
 
 TileRanks::TileRanks(RankRange ranks, const Plan& plan, const Schedule& schedule)
-    : ranks_(ranks), schedule_(schedule), released_(plan.released()), processes_(ranks.count) {
+    : ranks_(ranks),
+      schedule_(schedule),
+      released_(plan.released()),
+      processes_(ranks.count),
+      first_ring_(plan.wire().first_ring()) {
   for (HeardProcess& process : processes_) process.next_step = released_;
   if (plan.wire().has_opening()) admit_only(plan.wire().opening());
 }
@@ -100,6 +104,11 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     process->heard_at = now;
     process->was_heard_from_segment = rows.serial() == kSerialOfSegments;
     process->reported_ns = std::max(process->reported_ns, rows.pace().sent_ns());
+    if (process->was_heard_from_segment) {
+      process->sealed_steps = std::max(process->sealed_steps, batch.recorded());
+    } else {
+      process->agent_spoke_ns = std::max(process->agent_spoke_ns, rows.pace().sent_ns());
+    }
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
@@ -189,8 +198,7 @@ void TileRanks::forget(uint32_t place) {
 }
 
 bool TileRanks::is_stranger(int64_t opened_unix_ns) const {
-  return opening_ && opened_unix_ns != 0 &&
-         (opened_unix_ns < opening_->first_ns() || opened_unix_ns > opening_->last_ns());
+  return opening_ && !opens(*opening_, opened_unix_ns);
 }
 
 // Of rings that may be the run's, the older keeps a rank, whichever comes first, so that every leaf
@@ -200,6 +208,10 @@ HeardProcess* TileRanks::claim(const wire::Rows::Batch& batch,
   if (!ranks_.contains(batch.rank()) || is_stranger(batch.opened_unix_ns())) return nullptr;
   const uint32_t place = batch.rank() - ranks_.first;
   HeardProcess& process = processes_[place];
+  // Its host was said to be gone, and later windows are saved without it.
+  if (process.listed == Listed::kGone && process.state == wire::Rows::ENDED &&
+      batch.state() != process.state)
+    return nullptr;
   if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
   const auto own_host = batch.host().empty() ? host : host_called(batch.host());
   // Until a step is saved, only its agent remembers that an earlier leaf knew an older ring.
@@ -256,6 +268,11 @@ void TileRanks::take_roll(const format::Roll& roll) try {
   }
   for (uint32_t place = 0; place < ranks_.count; ++place)
     list(place, listing[place].first, *listing[place].second);
+  for (HeardProcess& process : processes_) process.is_lost = false;
+  for (const RankRange lost : overlap(format::from_set(roll.lost(), kMaxRanks), {ranks_})) {
+    for (uint32_t rank = lost.first; rank < lost.end(); ++rank)
+      processes_[rank - ranks_.first].is_lost = true;
+  }
   roll_digest_ = digest;
 } catch (const Error&) {
   roll_digest_ = kUnknownRoll;
@@ -294,6 +311,15 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
   progress.set_reachable(kNever);
   for (uint32_t rank = ranks_.first; const HeardProcess& process : processes_) {
     const RankRange own{rank++, 1};
+    if (first_ring_ != 0 && process.opened_unix_ns == first_ring_)
+      progress.set_has_first_ring(true);
+    if (process.is_given_up(now)) {
+      progress.set_recorded(std::max(progress.recorded(), process.recorded));
+      if (process.state == wire::Rows::DIED) progress.set_died(true);
+      if (process.state == wire::Rows::RUNNING || process.state == wire::Rows::ENDED)
+        progress.set_some_status_unknown(true);
+      continue;
+    }
     const bool owes_tail =
         awaits_tails && process.listed == Listed::kAhead && process.has_tail && !process.end;
     const bool owes = process.owes_rows() || owes_tail;
@@ -336,6 +362,11 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
   progress.set_flush_through(flush_through_);
   progress.set_flush_asked_ns(flush_asked_ns_);
   for (const auto& [rank, news] : agents_) {
+    // The pace of ranks that are gone would look like that of ranks that have fallen behind.
+    const HeardProcess& first = processes_[rank - ranks_.first];
+    if (first.is_given_up(now) ||
+        (first.listed == Listed::kGone && news.end_step == kNever && !first.hears_agent(now)))
+      continue;
     wire::Pace pace = news.pace;
     const bool is_silent = now - news.heard_at > kSilence;
     if (is_silent) pace.clear_released();

@@ -72,6 +72,7 @@ class TileRanks {
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
   std::map<uint32_t, AgentNews> agents_;  // By each one's first rank here.
   std::optional<wire::Opening> opening_;
+  int64_t first_ring_;
   uint64_t roll_digest_ = 0;
   bool may_drop_ = false;
   uint64_t row_bytes_ = 0;

@@ -45,6 +45,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (progress.recorded() > recorded) at_.progress.set_died(true);  // So it ends as interrupted.
   at_.most_whole = std::max(at_.most_whole, at_.whole_end());
   flush_wishes_.observe(at_, full_block_steps(), now);
+  const bool is_held_up = progress.silent() > 0 ? progress.silent_from() <= progress.complete()
+                                                : now - patience_.moved_at() >= kSilence;
+  if (awaits_last_rows_ && is_held_up) flush_wishes_.insist_on(at_.whole_end());
 }
 
 void BlockClock::settle(uint64_t steps) {
@@ -76,6 +79,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .is_in_debt = at_.is_in_debt,
                       .is_hurrying = is_hurrying(),
                       .copies_may_go = copies_may_go(now),
+                      .host_is_gone = awaits_last_rows_,
                       .tracer_stops = tracer_stops(now)},
                      now);
   if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), advice.save_below));

@@ -33,6 +33,8 @@ class BlockClock {
   void note_stopping_aggregator(net::Time now) { heard_of_stop_at_ = now; }
   // `laggard run` kills the aggregators of a run that cannot end, without a request to stop.
   void set_supervised(bool is_supervised) { is_supervised_ = is_supervised; }
+  // Of a host that is proven gone. What the leaves have of it is saved as soon as it holds all up.
+  void set_awaits_last_rows(bool awaits) { awaits_last_rows_ = awaits; }
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
   // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
@@ -88,6 +90,7 @@ class BlockClock {
   ScheduleKeeper keeper_;
 
   bool is_supervised_ = false;
+  bool awaits_last_rows_ = false;
   net::Time heard_of_stop_at_ = net::kAtOnce;
   uint64_t least_block_steps_ = 0;
   uint32_t widest_block_steps_ = 0;

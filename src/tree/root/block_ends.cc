@@ -175,6 +175,8 @@ void note_lost_ends(const format::Header& header, const format::Ledger& lost,
   }
   *ledger.mutable_roll() = lost.roll();
   ledger.set_launch(lost.launch());
+  ledger.set_launch_is_open(lost.launch_is_open());
+  *ledger.mutable_silences() = lost.silences();
   ledger.set_start_clock_ns(lost.start_clock_ns());
 }
 

@@ -101,6 +101,8 @@ wire::Task BlockJob::census_taking() {
                                               ledger_before_.placement_lacks_copy() ||
                                               manifest_.has_header_copy());
   census.mutable_census()->set_is_last(order_.steps.count == 0 && order_.is_last);
+  census.mutable_census()->set_proven_ranks(
+      count_of(proven_ranks(ledger_before_, header_.ranks())));
   return census;
 }
 
@@ -170,6 +172,8 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
     if (whole == 0) return NotWhole{};
     if (whole < order_.steps.count) return start_shorter(whole);
   }
+  if (const uint64_t steps = follow_silent_hosts(census); steps < order_.steps.count)
+    return start_shorter(steps);
   drop_counts_past_limit(census);
   if (!order_.has_counts) {
     census.clear_counts();
@@ -182,15 +186,19 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   format::Ledger& ledger = *manifest_.mutable_ledger();
   if (order_.last_moments_end != 0) find_room();
   const size_t saved_runs = note_gaps_and_ends(Gap::UNKNOWN);
-  if (order_.steps.count == 0 && block.departures().empty() && census_.ends().ahead().empty())
+  if (order_.steps.count == 0 && block.departures().empty() && census_.ends().ahead().empty() &&
+      !silence_news_.is_worth_a_record)
     return Failure{};
   if (saved_runs == 0) return Record{manifest_, {}, next_steps(kBlockSteps), order_.trials};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
   if (may_pass_widest_value(census_, is_wide())) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
-  if (ledger.placement_saved() && launch != ledger_before_.launch()) return Failure{};
+  if (ledger.placement_saved() && !ledger_before_.launch_is_open() &&
+      launch != ledger_before_.launch())
+    return Failure{};
   ledger.set_launch(launch - census_.ends().launch());
+  ledger.set_launch_is_open(silence_news_.opens_launch);
 
   times_ = time_steps(census_, block, ledger);
   note_opening(census_, ledger);
@@ -204,7 +212,21 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
 }
 
+// Returns how many of the steps the block may have.
+uint64_t BlockJob::follow_silent_hosts(wire::Census& census) {
+  if (order_.steps.count == 0 && order_.is_last) {
+    depart_at_the_end(ledger_before_, header_.ranks(), census);
+    return 0;
+  }
+  // The leaves may cut steps by a schedule that this record does not save.
+  if (order_.silence.is_all_the_order) census.clear_ends();
+  silence_news_ =
+      follow_silences(order_.silence, order_.steps.first, header_.ranks(), ledger_before_, census);
+  return silence_news_.steps;
+}
+
 size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
+  silence_news_.write_to(*manifest_.mutable_ledger());
   count_program_steps();
   const uint64_t room = format::room_for(header_, manifest_.ledger(), order_.is_last).paced_bytes;
   note_ends(header_, census_, std::max(room, room_.paced_bytes), manifest_);

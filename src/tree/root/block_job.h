@@ -13,6 +13,7 @@
 #include "model/process_facts.h"
 #include "model/range.h"
 #include "tree/fitting/budget_fit.h"
+#include "tree/root/silences.h"
 #include "tree/wire/tree.pb.h"
 
 namespace laggard::tree {
@@ -43,6 +44,7 @@ struct BlockOrder {
   bool is_part_of_last = false;  // It has the same last resort.
   bool only_whole = false;  // It ends before its first gap, whose time another schedule may save.
   bool has_counts = true;   // Or else the budget has room only for the times.
+  SilenceOrder silence{};
 };
 
 class BlockJob {
@@ -105,6 +107,7 @@ class BlockJob {
   uint64_t next_steps(uint64_t wanted) const {
     return is_part() ? whole_order_.steps.count : wanted;
   }
+  uint64_t follow_silent_hosts(wire::Census& census);
   void start_manifest();
   void count_program_steps();
   size_t note_gaps_and_ends(format::Gap::Cause cause_of_whole_steps);
@@ -118,6 +121,7 @@ class BlockJob {
   BlockOrder whole_order_;  // With last moments, a wide one is done in parts.
 
   wire::Census census_;
+  SilenceNews silence_news_;
   uint64_t launch_ = 0;  // That the census was of.
   format::Manifest manifest_;
   std::vector<format::StepTime> times_;

@@ -47,18 +47,18 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       cluster_(cluster),
       run_(cluster.run),
       identity_(cluster.run_identity),
-      aggregators_digest_(identity_.empty() ? net::digest_of(cluster.aggregators) : 0),
+      aggregators_digest_(digest_of_own_aggregators(cluster)),
       settings_(settings),
       known_(known),
       found_a_tree_(known.has_tree()),
       announced_at_(io.now()),
       elected_at_(io.now()),
-      guest_waits_until_(io.now() + kReconnection),
       liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
       slow_links_(io, cluster, self, known.wire()),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
+  plan_.set_roots_aggregators(aggregators_digest_);
   clock_.set_supervised(!identity_.empty());
   const std::vector<net::Address>& all = cluster.aggregators;
   const net::Address& old_root = all[known.wire().root()];
@@ -97,9 +97,14 @@ void Root::read_log() {
   header_ = first.header();
   if (identity_.empty()) plan_.set_identity(header_->identity());
   plan_.set_aggregators(header_->aggregators());
+  plan_.set_roots_aggregators(header_->aggregators() == aggregators_digest_ ? 0
+                                                                            : aggregators_digest_);
   ledger_ = last.ledger();
+  plan_.set_first_ring(ledger_.placement_saved() ? 0 : header_->first_ring());
   format::upgrade(ledger_, header_->ranks());
   roll_digest_ = format::digest_of(ledger_.roll());
+  lost_hosts_.note_ledger(ledger_, header_->ranks());
+  clock_.set_awaits_last_rows(lost_hosts_.awaits_last_rows());
   last_census_.reset();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
@@ -166,16 +171,8 @@ void Root::append_lost_ends() {
   follow(BlockJob::Record{manifest, {}});
 }
 
-// Ranks may also run one after another. So rows from before the launch are taken after all, in time
-// for their steps to be neither dropped by a ring nor given up.
 int64_t Root::launched_ns() const {
   const wire::Progress& progress = clock_.progress();
-  const net::Time patience =
-      std::max<net::Time>(std::chrono::seconds(settings_.deadline_seconds), kStall) - kStall / 2;
-  const bool is_crowded = progress.ring_rows() > 0 &&
-                          progress.recorded() >= ledger_.next_step() + progress.ring_rows() / 2;
-  if (is_crowded || clock_.patience().is_told_to_end() || io_.now() - elected_at_ >= patience)
-    return 0;
   return progress.has_first_opened_ns() ? progress.first_opened_ns() : INT64_MAX;
 }
 
@@ -208,8 +205,8 @@ void Root::advance() {
     update_owners(true);
   }
   if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
-  // Until a step is saved, nothing tells a guest's ranks from those of the job that began the run.
-  if (is_guest() && !ledger_.placement_saved() && io_.now() < guest_waits_until_) return;
+  // Until a step is saved, only the ring that began the run shows that a guest's ranks are its own.
+  if (is_guest() && !ledger_.placement_saved() && !clock_.progress().has_first_ring()) return;
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
       !log_has_lost_steps())
     update_schedule();
@@ -342,6 +339,8 @@ void Root::start_next() {
     append_gap(end - kBlockSteps, format::Gap::MISSING, progress.silent_ranks());
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
     start_block(*order);
+  } else if (const auto silence = take_order_on_silence()) {
+    start_job({.steps = {ledger_.next_step(), 0}, .cut = ledger_.cut(), .silence = *silence});
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
     if (exhausted_ ||
         (ledger_.next_step() >= progress.recorded() && !clock_.keeper().advice().will_change))
@@ -408,6 +407,13 @@ bool Root::owes_ends() const {
          clock_.keeper().cut_for_ledger() == ledger_.cut();
 }
 
+std::optional<SilenceOrder> Root::take_order_on_silence() {
+  if (exhausted_ || !leaves_know_roll()) return std::nullopt;
+  return lost_hosts_.take_order(
+      clock_, plan_.has_fallback() && plan_.fallback().first_step() == ledger_.next_step(),
+      io_.now());
+}
+
 // The run is over and did not finish, or a death has brought it to a halt.
 bool Root::has_crashed() const {
   const wire::Progress& progress = clock_.progress();
@@ -441,6 +447,8 @@ void Root::start_block(BlockOrder order) {
 void Root::start_job(BlockOrder order) {
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
+  order.silence.schedule = clock_.schedule();
+  order.silence.usual_step_ns = clock_.progress().pace().most().usual_step_ns();
   note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
@@ -552,6 +560,7 @@ void Root::append_header() {
   header.set_run(run_);
   header.set_identity(identity_.empty() ? fmt::format("{:x}", log_.epoch()) : identity_);
   header.set_aggregators(aggregators_digest_);
+  if (aggregators_digest_ != 0) header.set_first_ring(ring_heard_);
   if (found_a_tree_ || log_has_lost_steps()) header.set_begun_anew_in(log_.epoch());
   header.set_ranks(ranks_heard_);
   const Tiling tiling = settings_.tiling(ranks_heard_, liveness_.aggregators());
@@ -618,8 +627,11 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
     propose_footing(footing_for(reply.wanted_footing()));
   if (reply.holds_rings_back()) clock_.patience().excuse_until(io_.now());
   if (reply.ranks() != 0 || reply.needs_clock()) note_need_of_clock();
-  if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   if (reply.has_copies_under_way()) clock_.note_copies_under_way(io_.now());
+  if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) {
+    ranks_heard_ = reply.ranks();
+    ring_heard_ = reply.ring();
+  }
   if (reply.flush_asked_ns() != 0) clock_.note_stopping_aggregator(io_.now());
   clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
@@ -633,8 +645,8 @@ void Root::take_progress(const wire::Progress& progress) {
   leaves_roll_ = progress.roll();
   if (progress.active() > 0 || progress.some_ended()) note_need_of_clock();
   const bool all_known = progress.silent() == 0 && !progress.some_nameless() && leaves_know_roll();
-  const bool foreign =
-      ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();
+  const bool foreign = ledger_.placement_saved() && !ledger_.launch_is_open() && all_known &&
+                       progress.launch() != ledger_.launch();
   // The ledger of an end has no roll, so the leaves then count ranks that its sum leaves out.
   if (foreign && !told_of_other_launch_ && !plan_.ended()) {
     spdlog::error(
@@ -653,9 +665,13 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   }
   if (ask.end_run()) {
     clock_.patience().end_run(io_.now());
-    clock_due_at_ = guest_waits_until_ = net::kAtOnce;
+    clock_due_at_ = net::kAtOnce;
   }
   wire::Status status;
+  for (const wire::Gone& gone : ask.gone()) {
+    lost_hosts_.hear({gone, known_.clock().ns_at(io_.now())}, clock_);
+    lost_hosts_.confirm(gone, status);
+  }
   *status.mutable_progress() = clock_.progress();
   // An agent that rested may hear of a move only on its long beat.
   const bool may_not_know = io_.now() - announced_at_ < kLongBeat && !plan_.absent().empty() &&

@@ -13,6 +13,7 @@
 #include "tree/root/failure_timeout.h"
 #include "tree/root/hang_note.h"
 #include "tree/root/liveness.h"
+#include "tree/root/lost_hosts.h"
 #include "tree/root/slow_links.h"
 
 namespace laggard::tree {
@@ -100,6 +101,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void start_job(BlockOrder order);
   uint32_t ranks_not_gone() const;
   bool owes_ends() const;
+  std::optional<SilenceOrder> take_order_on_silence();
   bool has_crashed() const;
   bool lacks_memory() const;
   void note_own_time();
@@ -131,12 +133,13 @@ class Root : public std::enable_shared_from_this<Root> {
   const net::Time elected_at_;
   net::Time clock_due_at_ = net::kNoDeadline;
   bool has_begun_run_ = false;
-  net::Time guest_waits_until_;
   Liveness liveness_;
   SlowLinks slow_links_;
   BlockClock clock_;
   HangNote hang_note_;
+  LostHosts lost_hosts_;
   uint32_t ranks_heard_ = 0;
+  int64_t ring_heard_ = 0;
   bool has_suspects_ = false;  // Since the last review.
 
   std::optional<format::Header> header_;

@@ -130,7 +130,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   // Nor may whole steps stay unsaved for its sake: after a rank's last work the standby is saved,
   // and after a long step they are.
   const bool has_waited =
-      (has_standby() && at.copies_may_go && held_up_for >= kFailure) ||
+      (has_standby() && (at.copies_may_go || at.host_is_gone) && held_up_for >= kFailure) ||
       ((!has_standby() || (steps_resumed_ns_ && at.progress.some_ended())) && held_up_for >= kHang);
   // A run is also over while the ranks that the roll has as ended have yet to be heard again.
   const bool gives_up = at.gives_up_on_rows && (at.progress.running() > 0 || at.has_waited_out);
@@ -140,7 +140,8 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
                      has_steps ? std::optional(schedule_) : std::nullopt};
     return {fallback_->schedule};
   }
-  if (const std::optional<Schedule> offer = offered(at); offer && at.has_waited_out) {
+  if (const std::optional<Schedule> offer = offered(at);
+      offer && (at.has_waited_out || at.host_is_gone)) {
     tried_offer_at_ = at.settled;
     follows_offer_ = true;
     rescue_ = Rescue{at.progress.offer().whole_end(), now + kSettling, schedule_};

@@ -26,6 +26,7 @@ struct Situation {
   bool is_in_debt = false;        // One more block now would pass the budget's pace.
   bool is_hurrying = false;
   bool copies_may_go = false;      // The aggregators may soon be gone.
+  bool host_is_gone = false;       // It is proven so, and what it sent has yet to be saved.
   bool tracer_stops = false;       // Both an aggregator and an agent do.
   bool owes_ticks = false;         // The run had turned to them before it fell back.
   std::optional<Mark> way_back{};  // As in the last advice.

@@ -64,9 +64,11 @@ Plan::Change Plan::learn(const wire::Plan& other) {
 }
 
 // A run that lost two disks begins anew under another identity, but with the same aggregators.
-bool Plan::is_of_another_job(const wire::Plan& other) const {
-  return plan_.aggregators() != 0 && other.aggregators() != 0 &&
-         other.aggregators() != plan_.aggregators();
+bool Plan::is_of_another_job(const wire::Plan& other, uint32_t own_aggregators) const {
+  if (plan_.aggregators() == 0) return !names_aggregators(other, own_aggregators);
+  if (other.aggregators() != 0) return other.aggregators() != plan_.aggregators();
+  return !names_aggregators(other, plan_.aggregators()) &&  // Its root has no header yet.
+         (own_aggregators == 0 || !names_aggregators(other, own_aggregators));
 }
 
 bool Plan::learn_moves(const wire::Plan& other) {

@@ -37,6 +37,23 @@ inline bool keeps_rows(const wire::Plan& plan) {
          (plan.saved_through() < plan.keeps_rows_until() && plan.released() != kNever);
 }
 
+// Roles that were started by hand know their job by this. It is zero under `laggard run`.
+inline uint32_t digest_of_own_aggregators(const net::Cluster& cluster) {
+  return cluster.run_identity.empty() && cluster.supervisor.empty()
+             ? net::digest_of(cluster.aggregators)
+             : 0;
+}
+// Unless both name some, and they differ.
+inline bool names_aggregators(const wire::Plan& plan, uint32_t own) {
+  return own == 0 || (plan.aggregators() == 0 && plan.roots_aggregators() == 0) ||
+         own == plan.aggregators() || own == plan.roots_aggregators();
+}
+// Whether a ring that was opened then may be of that launch. One that cannot be read tells no time.
+inline bool opens(const wire::Opening& opening, int64_t opened_unix_ns) {
+  return opened_unix_ns == 0 ||
+         (opened_unix_ns >= opening.first_ns() && opened_unix_ns <= opening.last_ns());
+}
+
 class Plan {
  public:
   // How much of a plan was news.
@@ -52,8 +69,9 @@ class Plan {
 
   // Takes from `other` what is newer. Ignores one that is malformed.
   Change learn(const wire::Plan& other);
-  // A namesake may have the same secret. Nothing in a message with its plan may be believed.
-  bool is_of_another_job(const wire::Plan& other) const;
+  // A namesake may have the same secret. Nothing in a message with its plan may be believed. Until
+  // this has learnt a plan, only `own_aggregators` can tell.
+  bool is_of_another_job(const wire::Plan& other, uint32_t own_aggregators = 0) const;
   // Puts in the addresses of the roles that have moved.
   void relocate(net::Cluster& cluster) const;
 
