@@ -79,8 +79,11 @@ void check_death(const Evidence& evidence, const Death& death, const Process& pr
   const std::string region = last_region_of(process);
   require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
           process.rank, region, death.region.value_or(""));
-  if (!evidence.has_true_times()) return;
-  if (!process.has_ring()) return;  // It was lost before it began.
+  if (!evidence.has_true_times() || !process.has_ring()) return;  // Lost before it began.
+  // Only the aggregators' clocks date the end of a host.
+  if (evidence.host_of(process).is_proven_gone() &&
+      (evidence.faults.moved_clocks || evidence.faults.reset_run_clock))
+    return;
   const Time at = process.clock.time_at(process.end_ns);
   // Rows that are handed in say only when they end, so such a run starts with its first step's end.
   const Time slack =

@@ -20,7 +20,7 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan, const Schedule& next) c
     HeardProcess& process = longer.processes_[place] = before;
     process.listed = HeardProcess::Listed::kNot;
     process.next_step = longer.released_;
-    process.sealed_until = 0;
+    process.sealed_until = process.sealed_steps = 0;
     process.offer.reset();
     process.recorded =
         runs ? next.steps_at(schedule_.mark_of(before.recorded))

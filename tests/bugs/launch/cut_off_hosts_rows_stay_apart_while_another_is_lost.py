@@ -29,7 +29,7 @@ def scenario(site):
     need(until(lambda: site.whole_steps("count", 1) >= 120, 60), "the ranks did not run")
     site.must("ip link set n1 nomaster")
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        send(site.on("n1"), number)
+        send([*site.on("n1"), int(Path("/run/n1.pid").read_text())], number)
     job.wait(150)
     said = Path("said").read_text()
     close = re.search(r"laggard (close .*) \S+", said)
