@@ -80,8 +80,9 @@ void give_back(Program& program, uint32_t host, const Scenario& scenario, Random
 
 // Faults may take all that knew the host's name and last word. Then only the operator can tell.
 void plan_proof(Stay& stay, const Scenario& scenario, Random& random) {
+  constexpr Time kLastMoves = 20s;  // An aggregator that has failed often gets its tiles back late.
   const Time after = random.spread(100ms, 25s),
-             calm_after = scenario.storm + kRecoveryTime - stay.time;
+             calm_after = scenario.storm + kRecoveryTime + kLastMoves - stay.time;
   if (random.one_in(4)) {
     stay.is_declared_after = after;
     return;

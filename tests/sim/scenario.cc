@@ -188,7 +188,7 @@ Scenario draw_with_full_hosts(Random& random) {
 // The program outlasts the faults by so much that a host may also be lost in a calm, and that steps
 // follow any proof.
 void prove_a_loss(Scenario& s) {
-  constexpr Time kLonger = kRecoveryTime + 45s;
+  constexpr Time kLonger = kRecoveryTime + 60s;
   s.loses_host = s.proves_loss = true;
   s.patient = false;
   if (s.is_timed()) {

@@ -215,7 +215,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
 // Returns how many of the steps the block may have.
 uint64_t BlockJob::follow_silent_hosts(wire::Census& census) {
   if (order_.steps.count == 0 && order_.is_last) {
-    depart_at_the_end(ledger_before_, header_.ranks(), census);
+    depart_at_the_end(ledger_before_, order_.silence.recorded, header_.ranks(), census);
     return 0;
   }
   // The leaves may cut steps by a schedule that this record does not save.

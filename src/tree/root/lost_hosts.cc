@@ -65,7 +65,7 @@ std::optional<SilenceOrder> LostHosts::take_order(const BlockClock& clock, bool 
   const Patience& patience = clock.patience();
   if (!misses_hosts(progress)) proofs_.clear();
   if (now < next_try_at_ || patience.restarted_at() > now - kSilence) return std::nullopt;
-  SilenceOrder order{.is_all_the_order = true, .recorded = progress.recorded()};
+  SilenceOrder order{.is_all_the_order = true};
   order.stops_waiting = !has_fallback && !clock.standing().awaits_rows(now) &&
                         progress.complete() <= clock.standing().settled &&
                         patience.moved_at() <= now - kHang &&

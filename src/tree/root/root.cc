@@ -448,6 +448,7 @@ void Root::start_job(BlockOrder order) {
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
   order.silence.schedule = clock_.schedule();
+  order.silence.recorded = clock_.progress().recorded();
   order.silence.usual_step_ns = clock_.progress().pace().most().usual_step_ns();
   note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);

@@ -233,10 +233,12 @@ void SilenceNews::write_to(format::Ledger& ledger) const {
   if (lost.empty() && ledger.has_roll()) ledger.mutable_roll()->clear_lost();
 }
 
-void depart_at_the_end(const format::Ledger& ledger, uint32_t ranks, wire::Census& census) {
+void depart_at_the_end(const format::Ledger& ledger, uint64_t recorded, uint32_t ranks,
+                       wire::Census& census) {
+  const uint64_t step = std::max(ledger.next_step(), recorded);  // The budget may be spent.
   const Ranks lost = format::from_set(ledger.roll().lost(), ranks);
   for (const Silent& silent : find_silent(census, ledger, Schedule{}, ranks)) {
-    depart(silent.note, overlap(silent.ranks, lost), ledger.next_step(), ranks, census);
+    depart(silent.note, overlap(silent.ranks, lost), step, ranks, census);
   }
 }
 

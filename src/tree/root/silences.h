@@ -50,7 +50,8 @@ SilenceNews follow_silences(const SilenceOrder& order, uint64_t first_step, uint
                             const format::Ledger& ledger, wire::Census& census);
 
 // For the run's last record: all that the roll has as lost depart, whatever is still in doubt.
-void depart_at_the_end(const format::Ledger& ledger, uint32_t ranks, wire::Census& census);
+void depart_at_the_end(const format::Ledger& ledger, uint64_t recorded, uint32_t ranks,
+                       wire::Census& census);
 
 // Those that are proven gone, and have not departed yet.
 std::vector<RankRange> proven_ranks(const format::Ledger& ledger, uint32_t ranks);
