@@ -46,7 +46,15 @@ Rows that `close` went without stay on the stores, within that cap, since the ho
 
 ## Figures
 
-FIGURES
+| | 1.4.1 | Now |
+|---|---|---|
+| Steps saved of 600, if one host is lost after 4 s and the operator says so | those before the loss | 556 |
+| The same, if Slurm says so | | 554 |
+| The same, if it has rebooted 5 s later | | 500 |
+| Sealed rows on each store, with a budget of 10 MB | 102 MB, not shown | 31 MB, shown by `runs` |
+| An aggregator of 520 ranks, with 2.3 GB sealed | 1.5 GB | 495 to 544 MB |
+
+That aggregator takes 115 MB without a loss. Of the rest, 190 MB pass while it reads one host's file.
 
 **What it deleted.** Salvage's own temporary file, and every segment's second copy in an aggregator's memory.
 

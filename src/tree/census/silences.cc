@@ -11,6 +11,12 @@ namespace {
 
 using Silence = wire::Census::Silence;
 
+// A group's age is that of the first of its ranks to record its last step.
+bool is_further(const Silence& one, const Silence& other) {
+  if (one.age_ns() == 0 || other.age_ns() == 0) return other.age_ns() == 0;
+  return std::pair(one.recorded(), -one.age_ns()) > std::pair(other.recorded(), -other.age_ns());
+}
+
 // Gathers the ranks of each host. Those whose end is known stay apart from the others.
 class Groups {
  public:
@@ -25,11 +31,10 @@ class Groups {
       return;
     }
     format::append_runs(*group->mutable_ranks(), higher.ranks(), ranks_);
+    if (is_further(higher, *group)) group->set_age_ns(higher.age_ns());
     group->set_recorded(std::max(group->recorded(), higher.recorded()));
     group->set_complete(std::min(group->complete(), higher.complete()));
     group->set_heard_ns(std::max(group->heard_ns(), higher.heard_ns()));
-    if (group->age_ns() == 0 || (higher.age_ns() > 0 && higher.age_ns() < group->age_ns()))
-      group->set_age_ns(higher.age_ns());
   }
 
  private:
