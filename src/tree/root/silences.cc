@@ -41,10 +41,14 @@ Ranks departing_ranks(const wire::Census& census, uint32_t ranks) {
 
 // A leaf that has moved knows less than the ledger, and one that has heard the host again knows
 // more. A host that speaks after its supposed end is not gone.
-format::Silence updated(format::Silence note, const Found& found, const Schedule& schedule) {
+format::Silence updated(format::Silence note, const Found& found, const Schedule& schedule,
+                        uint64_t first_step) {
   if (note.has_doubt_ns() && found.heard_ns() > note.until_ns()) note.Clear();
   if (!found.host().empty()) note.set_host(found.host());
-  note.set_age_ns(std::max(note.age_ns(), found.age_ns()));
+  // A copy of its rows counts the steps that were given up as recorded.
+  if (found.heard_ns() <= note.heard_ns() && note.heard_ns() != 0 && found.recorded() <= first_step)
+    return note;
+  if (!note.has_doubt_ns()) note.set_age_ns(std::max(note.age_ns(), found.age_ns()));
   note.set_heard_ns(std::max(note.heard_ns(), found.heard_ns()));
   note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(found.recorded()).own_steps));
   return note;
@@ -60,9 +64,10 @@ std::vector<Silent> find_silent(const wire::Census& census, const format::Ledger
       Ranks both = overlap(rest, format::from_runs(note.ranks(), ranks));
       if (both.empty()) continue;
       rest = without(rest, both);
-      all.push_back({std::move(both), updated(note, found, schedule), &found});
+      all.push_back({std::move(both), updated(note, found, schedule, ledger.next_step()), &found});
     }
-    if (!rest.empty()) all.push_back({std::move(rest), updated({}, found, schedule), &found});
+    if (!rest.empty())
+      all.push_back({std::move(rest), updated({}, found, schedule, ledger.next_step()), &found});
   }
   return all;
 }
@@ -92,6 +97,7 @@ std::optional<format::Silence> with_proof(const Silent& silent, const Proof& pro
   } else {  // Nothing says how far it got, so it may have got as far as any.
     note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(order.recorded).own_steps));
     note.set_until_ns(said_ns);
+    note.clear_age_ns();
   }
   note.set_doubt_ns(note.doubt_ns() +
                     usual_step_ns(note, order));  // It may have been about to end a step.
