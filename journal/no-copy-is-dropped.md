@@ -20,6 +20,11 @@ These are the seconds that release 1.4.1 saves in the simulation, of a run whose
 A holder keeps rows until the settled steps have passed them. When the root misses their host, it seals them as a *heard segment* on the stores. The root gives up on no step while
 such a segment is on its way, or while a ring that is in touch has the row. [The specification](../docs/spec/segments.md#copies-in-aggregators) has the details.
 
+The second condition mends a loss of its own. Once a run was told to end, the root gave up after 3.75 s without progress even though every agent was in touch, as on a lossy link. Each leaf now reports how far its
+ranks' rows have come or could, and the root waits for those. `LastRows.AreAwaitedWhileTheirRingsAreInTouch` lost 30 of 100 steps before.
+
+The simulation notes every row that an aggregator ever holds (`tests/sim/copy_watch.h`), and fails if a step is a gap for lack of such rows. `HeldCopies.AreMissedByTheCheckerIfNobodyPassesThemOn` shows that it notices.
+
 One comparison decides what a copy is good for: whether two schedules cut at the same marks (`src/tree/schedule/common_marks.h`). It says when a copy may be freed, which rows it gives under the present schedule, and which
 schedule it offers if it gives none.
 
@@ -42,13 +47,15 @@ Only the last was built. The others were judged by reading the code.
 - The test for the one layout in which an aggregator wrote its rows to disk, and the code that turned ticks into pieces.
 
 The fallback and the standby stay. They make the common case quick, and they say which ticks agents send. An offer covers only what they have forgotten.
+`copies_may_go` stays too, by which a stopping tracer saves a standby itself and does not leave that to `close`.
 
 ## What it costs
 
 - A calm run pays nothing: a heartbeat names no rank, and no holder looks at its rows.
 - A former leaf keeps up to two blocks until they are settled, which is usually at the next block.
 - A host that is silent for 3.5 s puts its unsaved rows on each store once for each holder: at most two blocks and the lead of 524,288 rows. They go when their steps are settled.
-- After a host is lost with its leaf, the heir may not get the tile. That host's last steps are then saved about 5 s later than they were.
+- After a host is lost with its leaf, the heir may not get the tile. That host's last steps then wait until the heir has sealed them, which by the delays is about 5 s. It was not measured.
+- A root can save a few short ticks that a host sent in its last moment, and so part that host's longer standby from the settled steps. That takes a loss within the resending after a change to ticks. It was found by reading, and is a marked gap.
 - If ticks get longer, a lost host's rows of the tick in progress still go, since they fill none.
 
 ## What was wrong on the way
