@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace laggard::paths {
@@ -19,8 +20,8 @@ constexpr int64_t kSlowestSwitchNs = 280'000;
 // The scheduler's counts lag by up to a tick and a turn, so they say little of shorter pauses.
 constexpr int64_t kLagOfCountsNs = 8'000'000;
 constexpr int64_t kShortestTheftNs = 1'000'000;
-// Interrupts took up to 4% of a busy virtual machine.
-constexpr int64_t kShareOfInterrupts = 20;
+// Of a spin's time. They took up to 4% in a busy virtual machine.
+constexpr double kShareOfInterrupts = 0.05;
 // Of the switches after the last pause. One that has more is no single loss of a core.
 constexpr size_t kSwitchesKept = 16;
 
@@ -31,14 +32,15 @@ constexpr bool kIsPoll[] = {
 #include "paths/calls.inc"
 };
 
-int64_t polls_in(const PathFile& file) {
-  int64_t polls = 0;
+LostCores::Polling polling_in(const PathFile& file) {
+  LostCores::Polling sum;
   for (const Meter& meter :
        std::span(file.meters).first(std::min(file.meters_used.load(), kMaxMeters))) {
-    if (meter.purpose.call < std::size(kIsPoll) && kIsPoll[meter.purpose.call])
-      polls += meter.visits & INT32_MAX;  // Whatever the file holds, the sum must not overflow.
+    if (meter.purpose.call >= std::size(kIsPoll) || !kIsPoll[meter.purpose.call]) continue;
+    sum.polls += meter.visits & INT32_MAX;  // Whatever the file holds, the sum must not overflow.
+    sum.ns += static_cast<double>(meter.ticks) * file.ns_per_tick;
   }
-  return polls;
+  return sum;
 }
 
 enum class Held : uint8_t { kUnknown, kNothing, kWork };
@@ -69,8 +71,8 @@ LostCores::LostCores(const PathFile& file, int pid, int thread)
 
 // Nothing can be read of a thread that has died. What is left of its last losses stands in.
 void LostCores::look(int64_t now_ns) {
-  const int64_t polls = polls_in(file_) - polls_;
-  polls_ += polls;
+  const Polling earlier = std::exchange(polling_, polling_in(file_));
+  const int64_t polls = polling_.polls - earlier.polls;
   has_polled_ = polls != 0;
   if (!has_polled_) return;
   std::optional<ThreadTimes> times = times_.read();
@@ -80,7 +82,8 @@ void LostCores::look(int64_t now_ns) {
   const int64_t passed_ns = now_ns - std::exchange(read_at_ns_, now_ns);
   const int64_t queued_ns = times->runnable_ns - before.runnable_ns;
   losses_.queued_ns = queued_ns;
-  losses_.interrupted_ns = passed_ns / kShareOfInterrupts;
+  losses_.interrupted_ns = std::llround(
+      kShareOfInterrupts * std::fmin(std::fmax(polling_.ns - earlier.ns, 0), passed_ns));
   // The scheduler counts stolen time as neither running nor queueing. Sleep is taken off later.
   if (sampler_ && *sampler_ != nullptr && file_.ran_until_ns == 0)
     losses_.stolen_ns += passed_ns - (times->running_ns - before.running_ns) - queued_ns;

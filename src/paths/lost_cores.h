@@ -26,6 +26,11 @@ class LostCores {
   // Those of the pauses since the look before that held no work, or may have held none.
   std::vector<Pause> find(std::vector<Pause> pauses);
 
+  // Totals over the meters of polls.
+  struct Polling {
+    int64_t polls = 0;
+    double ns = 0;
+  };
   // The most time that a thread can have lost in those ways.
   struct Losses {
     int64_t queued_ns = 0;
@@ -43,7 +48,7 @@ class LostCores {
   const PathFile& file_;
   const int thread_;
   ThreadTimesFile times_;
-  int64_t polls_ = 0;  // As of the last look.
+  Polling polling_;  // As of the last look.
   bool has_polled_ = false;
   // As of the last reading of the scheduler's count.
   int64_t read_at_ns_ = file_.opened_ns;
