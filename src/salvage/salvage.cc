@@ -8,9 +8,9 @@
 #include <deque>
 #include <future>
 #include <map>
-#include <ranges>
 #include <utility>
 
+#include "model/sequences.h"
 #include "salvage/heard_segment.h"
 #include "salvage/in_child.h"
 #include "salvage/placing.h"
@@ -102,7 +102,7 @@ class Tree final : tree::Outbox {
     give_rows(/*only_names=*/true);
     beat();
     if (!root_->misses_ranks()) return true;
-    return std::ranges::all_of(std::views::iota(0U, ranks_), [&](uint32_t rank) {
+    return std::ranges::all_of(indexes(ranks_), [&](uint32_t rank) {
       const tree::HeardProcess& process = *nodes_.process_of(rank);
       return !process.owes_rows() || process.is_in_touch(time_.now()) ||
              job_.is_lost(rank, process.host ? *process.host : "");

@@ -34,7 +34,7 @@ using Steps = std::vector<Step>;
 // Where each collective ends a step, the slight steps between two long ones come in any number.
 // They would shift the long ones against the other run's, so they are left out.
 Steps steps_that_count(const RunProfile& run, WallSource source) {
-  const Steps all = mapped(run.rows, [&](const RunProfile::Row& row) {
+  Steps all = mapped(run.rows, [&](const RunProfile::Row& row) {
     return Step{row.steps, row.time_ns(source) / static_cast<double>(row.steps.count)};
   });
   if (!run.counts_steps) return all;

@@ -37,7 +37,7 @@ std::vector<size_t> rival_columns(const query::Trace& trace, const Finding& find
   if (of_group ? finding.column : finding.top_column)
     append(columns, columns_in(trace, of_group ? Where() : finding.column));
   std::ranges::sort(columns);
-  columns.erase(std::ranges::unique(columns).begin(), columns.end());
+  columns.erase(std::unique(columns.begin(), columns.end()), columns.end());
   return columns;
 }
 
