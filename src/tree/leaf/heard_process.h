@@ -41,8 +41,8 @@ struct HeardProcess {
   Lack unreadable = Lack::kNone;
 
   // How it has ended, by its agent's word or else by the roll's.
-  wire::Rows::State state = wire::Rows::RUNNING;
   std::shared_ptr<const format::Life::End> end;  // Only its agent tells this.
+  wire::Rows::State state = wire::Rows::RUNNING;
   Listed listed = Listed::kNot;
   bool is_lost = false;  // The roll says that its host is gone, and that no more rows will come.
   bool is_recalled = false;  // Only the roll says that it has ended.
