@@ -32,6 +32,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [inside-the-process](inside-the-process.md): All that runs in the user's process, and why each part is safe.
 - [naming-code](naming-code.md): The call paths above MPI calls name an unmodified program's regions.
 - [naming-whole-run](naming-whole-run.md): Hosts pool thin samples, and a rank gets a name only on its own evidence.
+- [undecided-time](undecided-time.md): Time that may be work or waiting is stored as neither.
 - [naming-under-noise](naming-under-noise.md): What noise may borrow, sampling 128 ranks, and what LAMMPS pays.
 - [knowing-libraries](knowing-libraries.md): A library is known by its symbols, and time in a GPU's is marked.
 - [waits-by-phase](waits-by-phase.md): A wait in a shared routine is named after the phase that waited.

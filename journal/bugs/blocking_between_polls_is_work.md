@@ -6,6 +6,7 @@
 
 **Cause** Only sleeps, and timed waits that run out, are naps.
 
-**Fix** It is open. A program that reads its input piece by piece, and polls between the pieces, makes the same calls and sleeps as much. Taking all sleep between polls for waiting was the bug that the earlier fix mended.
+**Fix** A program that reads its input from a pipe, and polls between the pieces, makes the same calls and sleeps as much. So that time is [undecided](../undecided-time.md).
+The agent's peeks tell it from a plain sleep and from reading a file, which stay work. It is a sampled time: in a run of 2 s, 1.3 s of 1.5 were undecided, and the rest was within the stated error.
 
-**Test** `tests/bugs/polls/blocking_between_polls_is_work.py`, which is expected to fail.
+**Test** `tests/bugs/polls/blocking_between_polls_is_work.py`.

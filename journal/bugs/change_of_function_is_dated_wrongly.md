@@ -24,7 +24,11 @@ which may lie in two looks. The cut is midway between the last old sample and th
 `bench/books/audit.py --seed 9001 --runs 32 --longest 5` had 31 runs right, with 2.7% of the time misplaced in the mean. Release 1.4.0 had 32 and 2.4%.
 The wrong run blamed a function that was no slower. On four cores of a busy Xeon, two further runs of those seeds each had all 32 right, with 2.7% misplaced, and release 1.4.0 had 32 and 3.2%.
 
-**Still open** The date is only as fine as the samples, and a rank of a full host has one every few seconds. A function that the spell has had before still takes twelve.
-On a loaded machine, 2 of 8 runs still had a finding that began 18 to 21 steps early. A change of the visits' length goes before this rule, so noise may do that; it was not proved.
+**Second fix** On a loaded machine, 2 of 8 runs still had a finding that began 18 to 21 steps early. By our reading, a change of the visits' length went before this rule, and noise makes such changes.
+Now the length dates a change only if it lies between the last old sample and the first new one. A spell that noise has begun also remembers the functions of the one before.
+Otherwise the time between those two samples goes to neither function, and stays with the one around both.
 
-**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`, which is expected to fail sometimes, and `src/paths/stretch_test.cc`.
+**Limit** No design can date a change more finely than its samples come, and a rank of a full host has one every few seconds. It takes three to show a change, or twelve if the spell has had that function before,
+and rows cannot wait for more than 3.5 s. What the old function keeps meanwhile counts in its stated error.
+
+**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`, and `src/paths/stretch_test.cc`.

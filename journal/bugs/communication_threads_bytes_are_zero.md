@@ -6,6 +6,10 @@
 
 **Cause** Only a send or a step of the recording thread booked other threads' bytes.
 
-**Fix** Each of its MPI calls does, and the finish. If that thread makes no MPI call and ends no step, the bytes still lie in the tick of the finish, and a death loses them. Only that thread may write to the ring, so mending that takes a second channel to the agent.
+**Fix** Each of its MPI calls does, and the finish.
 
-**Test** `tests/bugs/counts/communication_threads_bytes_are_zero.py`. `other_threads_bytes_come_at_the_end.py` beside it shows what is left, and is expected to fail.
+**Second fix** If that thread made no call, the bytes still lay in the tick of the finish, and a death lost them. Other threads now leave their bytes in the path file. Where the recording thread has not
+taken any for a beat, the agent claims them for that moment, and adds them to the row that holds it. One atomic write both takes the bytes and counts the claim, so each byte counts once under any agent.
+A log of each send's time would place them more finely, but it would have to last through an outage, for rows that are read again.
+
+**Test** `tests/bugs/counts/communication_threads_bytes_are_zero.py`, `other_threads_bytes_come_at_the_end.py` beside it, and `src/paths/others_bytes_test.cc`.

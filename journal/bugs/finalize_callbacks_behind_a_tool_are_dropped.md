@@ -6,6 +6,7 @@
 
 **Cause** The tool's report comes between the call and the callbacks. To leave it out, the recording finishes at the call.
 
-**Fix** It is open, and nothing was built. A second attribute, set at the call, would tell where the callbacks begin. But a recording cannot leave a stretch out, so every user of such a tool would get its report as a last step of the run.
+**Fix** A second attribute, set at the call, tells where the callbacks begin. The tool's report before them is [undecided](../undecided-time.md), since the tool both writes and waits there. A recording cannot leave a
+stretch out, so that makes a last step. To spare other programs that step, the library notes whether the program has given `MPI_COMM_SELF` an attribute at all.
 
-**Test** `tests/bugs/ends/finalize_callbacks_behind_a_tool_are_dropped.py`, which is expected to fail.
+**Test** `tests/bugs/ends/finalize_callbacks_behind_a_tool_are_dropped.py`, and `test_a_tools_report_makes_no_steps` for the other side.

@@ -6,8 +6,10 @@
 
 **Cause** Only a timed wait's end shows that it was a nap, and the ticks are saved before that.
 
-**Fix** It is open. We took a timed wait for a nap from its start, once one of over a second had run out at that place. The script then had 16 to 17 of its 24 s, since the first rest still proves itself too late.
+**What failed** We took a timed wait for a nap from its start, once one of over a second had run out at that place. The script then had 16 to 17 of its 24 s, since the first rest still proves itself too late.
 But an independent test of that fix, by a model, had such a wait woken after 8 s, and most of that was saved as waiting. So it was undone. As with [a long sleep](long_sleep_after_polls_is_a_wait_in_ticks.md),
-no guess is right for both, and what is left is to state an error.
+no guess is right for both.
 
-**Test** `tests/bugs/polls/long_timed_wait_between_polls_is_work_in_ticks.py`, which is expected to fail. `woken_wait_after_a_rest_is_a_wait_in_ticks.py` guards against the other fault.
+**Fix** The ticks that must be saved before the wait's end are [undecided](../undecided-time.md). The script has 9.3 s of waiting, 14.7 s undecided, and no work.
+
+**Test** `tests/bugs/polls/long_timed_wait_between_polls_is_work_in_ticks.py`. `woken_wait_after_a_rest_is_a_wait_in_ticks.py` guards against the other fault.

@@ -13,7 +13,10 @@ polls as well, where we measure it, and the two happen in proportion to the poll
 a gap counts as waiting if it is at most four times as long as the pauses seen inside the polls, and only up to four times their due share
 in all. A rank that keeps its core has no such credit, and a round of a few requests is no spin.
 
-This is the one inference that is left. It can book as waiting short tasks that come amid long spins on a shared core, by about as
+That inference could book as waiting short tasks that come amid long spins on a shared core, by about as
 much as it saves a plain spin.
 
-**Test** `tests/bugs/polls/lost_core_between_polls_is_wait.py`, and both sides of the rule in `src/paths/polling_loop_test.cc`.
+**Second fix** That was worse than we thought: of 0.53 s of such tasks, 0.04 s were saved as work. The credit is gone. The kernel's record of switches decides each pause, and those without one are [undecided](../undecided-time.md).
+`tests/bugs/polls/tasks_amid_a_spin_on_a_shared_core_are_waits.py` shows it.
+
+**Test** `tests/bugs/polls/lost_core_between_polls_is_wait.py`, and `src/paths/lost_cores_test.cc`.

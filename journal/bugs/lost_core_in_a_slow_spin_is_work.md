@@ -47,3 +47,5 @@ of 30 allowed, and release 1.3 fails 7 of 10. In a storm of such pauses the cred
 This release failed 2 of 34, with 84 and 100 ms of work, and 3 of 10 with the old script. Release 1.4.0 passed all of 16 runs, as did this one in turn with it. We suspect the other work, and did not establish that.
 
 A review found that script looser at worst, 5.75% against 1%, so the old one stays. On three cores of its own it passed 20 of 20 runs.
+
+**Since release 1.5.0** the credit is gone, and the pauses that no record decides are [undecided](../undecided-time.md).

@@ -6,6 +6,6 @@
 
 **Cause** The wrapper sees only when the last request has completed.
 
-**Fix** It is open. To divide the time, the wrapper would have to wait for the requests apart. That changes the calls and the errors which MPI and other tools see.
+**Fix** To divide the time, the wrapper would have to wait for the requests apart. That changes the calls and the errors which MPI and other tools see. So such a call is [undecided](../undecided-time.md).
 
-**Test** `tests/bugs/polls/output_beside_a_message_is_a_wait.py`, which is expected to fail.
+**Test** `tests/bugs/polls/output_beside_a_message_is_a_wait.py`.

@@ -74,7 +74,11 @@ We did not measure the two halves of the last two rows apart. The stated errors 
 `WorkProfile.QueueingTakesNoSleepFromLongVisits` and `StretchTest.LongVisitsThatRecurKeepTheirSmallFunctions` test the first three changes.
 
 Ten later runs of that seed, two of them alone on four cores, had 6 to 13% in a wrong function. In one of those two, `read_in` had 1.03 ± 0.75 s for 1.91. So a busy host is not needed.
-`tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs it, and is expected to fail.
+
+We took that for chance in few peeks, and were wrong: `advect` had too much on both ranks in every run. Peeks came closely only once a visit had lasted 50 ms, so they missed `read_in`, which comes first.
+A rank that sleeps in long visits is now peeked at all the time. Its visits also go by its own samples if their length differs from the host's. We did not measure those two apart. Seven runs then had 3.1 to 5.2% in a wrong function, where two had had 9.0 and 14.2%.
+The error of sleep now counts its peeks, and not the samples that it lacks. Each function was within its error in all seven.
+`tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs that seed. It allows 4%, which two of the seven exceeded, so it is still expected to fail sometimes.
 
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test

@@ -10,6 +10,7 @@ about 0.05 s. The wait region kept all its time too. About 1 ms moves in each st
 slot's sleep from that, though it lay in the wait region, and the error does not allow for it.
 
 **Fix** A slot's mark had the region of its last change, which was often the next step's. Once a wait of over 0.1 ms has ended in a slot, the mark keeps the region of that moment.
-The slot in which the sleep began gets that region too. Steps that are much shorter than a slot of 2 ms are still placed only roughly.
+The slot in which the sleep began gets that region too. Steps that are much shorter than a slot of 2 ms are placed only roughly, and state their error.
+With steps of 0.8, 0.4 and 0.13 ms, `solve` was within 1% of its time, and stated 33%, 43% and all of it. So we found no wrong value there.
 
 **Test** `tests/bugs/threads/sleep_in_a_wait_region_is_taken_from_work.py`.

@@ -6,6 +6,7 @@
 
 **Cause** Spinning counts as sleep only if three quarters of the main thread's samples during all such waits lie in OpenMP's library.
 
-**Fix** It is open, and nothing was tried. It could be decided for each wait.
+**Fix** Waits of 2 ms have too few samples to be decided one by one. So below those three quarters each sample speaks for itself. One that finds the thread spinning is waiting if another was in MPI
+all through that slot of time and no third was at work. If that is not sure, it is [undecided](../undecided-time.md). Two runs had 3.5 and 3.7 s for 3.3, with a stated error of 0.6 s.
 
-**Test** `tests/bugs/threads/spin_in_omp_single_is_work_beside_overlap.py`, which is expected to fail.
+**Test** `tests/bugs/threads/spin_in_omp_single_is_work_beside_overlap.py`.

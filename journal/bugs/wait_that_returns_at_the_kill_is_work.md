@@ -12,6 +12,6 @@ the trace's tails had the truth.
 
 **Fix** A rank that died within a second of entering its region is looked up in the tails of the waits. That time stays
 waiting, and the readers say "died in solve, after waiting 11.4 s in MPI_Finalize". A tail lists only its ten longest
-ranks, so a larger set of such ranks is still counted by the place of its death.
+ranks, so 13 such ranks of 16 still gave 82% work. The account now gives them no more work than the tails of the work regions allow, which left 10%.
 
-**Test** `tests/bugs/report/wait_that_returns_at_the_kill_is_work.py`. The older script is unchanged.
+**Test** `tests/bugs/report/wait_that_returns_at_the_kill_is_work.py`, and `waits_of_many_that_return_at_the_kill_are_work.py` beside it. The older script is unchanged.

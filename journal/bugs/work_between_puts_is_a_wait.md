@@ -11,6 +11,7 @@ for a poll of another rank's memory, also where the calls only write. The manual
 
 **Fix** Such a gap is waiting only in a run of calls that has a read or four calls on the window, has no write, and has a call on the window between any two reads.
 The first fix asked for a read, and an independent test found that [a loop on a rank's own window](polls_of_own_window_are_work.md) was then a third work.
-Work of under a microsecond between a completed read and the next still looks like a poll.
+Work between completed reads still looked like a poll: of 1.2 s, 0.08 s were saved as work. A read now polls only if its place is among the last eight that were read.
+Under a microsecond between two reads of one place is waiting by definition, as between two calls of `MPI_Test`.
 
-**Test** `tests/bugs/polls/work_between_puts_is_a_wait.py`, and `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/polls/work_between_puts_is_a_wait.py`, `work_between_reads_of_a_table_is_a_wait.py` beside it, and `src/paths/polling_loop_test.cc`.
