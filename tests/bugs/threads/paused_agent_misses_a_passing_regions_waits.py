@@ -11,4 +11,5 @@ from lib.programs import verdict
 
 sums = trace_with_a_paused_agent("step >= 60 && step < 120 ? norm : halo")
 norm, solve = sums["norm", "work"], sums["solve", "work"]
-verdict(norm < 0.5 and solve > 3.9, "no work in 1.8 s of exchanges, and 4 s in solve", f"{norm:.2f} s and {solve:.2f} s")
+verdict(norm < 0.5 and solve > 3.9, "no work in 1.8 s of exchanges, and 4 s in solve",
+        f"{norm:.2f} s and {solve:.2f} s")
