@@ -44,7 +44,8 @@ def test_exit_goes_on_to_a_later_tool_with_its_status(tmp_path):
         '#include <sys/syscall.h>\n#include <unistd.h>\n'
         'void _exit(int status) { for (;;) syscall(SYS_exit_group, status + 1); }\n')
     call("cc", "-shared", "-fPIC", tmp_path / "tool.c", "-o", tmp_path / "tool.so")
-    call(sys.executable, "-c", "import os; os._exit(6)", LD_PRELOAD=f"{BUILD}/liblaggard.so:{tmp_path}/tool.so", status=7)
+    call(sys.executable, "-c", "import os; os._exit(6)", LD_PRELOAD=f"{BUILD}/liblaggard.so:{tmp_path}/tool.so",
+         status=7)
 
 
 def test_the_static_recorder_offers_every_call_that_a_tool_makes():
