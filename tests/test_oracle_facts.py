@@ -25,6 +25,9 @@ ONCE_FALSE = {
     "a region of one group, whose values decoding lowers": 680000025,
     "a period of stalls in several regions": 7690000020,
     "a part that some ranks begin early": 781000698,
+    "the number of stalls in the region that is named": 695000041,
+    "a period in steps that widened windows only estimate": 8695000044,
+    "the size of stalls beside a stop": 7695000012,
 }
 
 

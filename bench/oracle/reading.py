@@ -112,10 +112,14 @@ class Reading:
         return before - self.program.run(values).wall
 
     def compared(self) -> tuple[Array, Array]:
-        """The mean of the finding's ranks and of their peers, in each step of its claim."""
+        """The mean of the finding's ranks and of their peers, in each step of its claim. Ranks that have died count in
+        neither."""
         claim = self.finding["claim"]
         line = self.line(claim["region"])[numbers_in(claim["steps"])]
-        return line[:, self.finding["ranks"]].mean(1), line[:, numbers_in(claim["peers"])].mean(1)
+        alive = self.truth.present[numbers_in(claim["steps"])]
+        own, peers = (np.average(line[:, ranks], 1, alive[:, ranks] | ~alive[:, ranks].any(1, keepdims=True))
+                      for ranks in (self.finding["ranks"], numbers_in(claim["peers"])))
+        return own, peers
 
     def others(self) -> Array:
         """Those that the finding's ranks are compared with."""

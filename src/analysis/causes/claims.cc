@@ -516,7 +516,9 @@ bool has_slow_transfers(const Replay& replay, const Finding& finding, const Read
                           !on_whole_hosts(replay.trace, finding.ranks).empty();
   if (has_a_host && std::ranges::count(replay.phases.slack, finding.column) > 0) return true;
   // Widened windows hide the stalls for which scattered ranks may have waited.
-  if (replay.is_summed() && (!replay.reproduces_waits() || finding.shape == Shape::kScattered) &&
+  const bool comes_and_goes =
+      finding.shape == Shape::kScattered || finding.shape == Shape::kPeriodic;
+  if (replay.is_summed() && (!replay.reproduces_waits() || comes_and_goes) &&
       finding.ranks.size() > 1 && !may_share_a_link(replay.trace, finding.ranks))
     return false;
   const auto late_ns = [&](const Reading& of) { return replay.load(of.place, {}).imbalance_ns(); };

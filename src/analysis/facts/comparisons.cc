@@ -22,8 +22,7 @@ Readings named_readings(const Run& run, const Finding& finding, const Readings& 
   const std::vector<uint32_t> own = moments_in(run.series, claim.steps);
   return filtered(all, [&](const Reading& of) {
     const Moment& moment = run.series.moments[of.place];
-    if (std::ranges::any_of(run.stops, [&](StepRange stop) { return stop.overlaps(moment.steps); }))
-      return false;
+    if (run.has_a_stop(of)) return false;
     if (names_its_own_steps(run, finding)) return std::ranges::binary_search(own, of.place);
     if (!moment.steps.overlaps(finding.steps)) return false;
     if (finding.shape == Shape::kPeriodic && moment.steps.count == 1)

@@ -16,6 +16,10 @@ struct Run {
   std::vector<StepRange> stops = {};  // In which ranks were stopped. They show nobody's usual pace.
   std::vector<uint32_t> unnamed = {};  // The ranks that no finding holds against their peers.
 
+  bool has_a_stop(const Reading& reading) const {
+    const StepRange own = series.moments[reading.place].steps;
+    return std::ranges::any_of(stops, [&](StepRange stop) { return stop.overlaps(own); });
+  }
   std::vector<StepRange> steps_of(std::span<const Reading> readings) const {
     return merged(
         mapped(readings, [&](const Reading& of) { return series.moments[of.place].steps; }));

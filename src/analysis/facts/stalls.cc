@@ -56,7 +56,11 @@ Readings longest_times(const Run& run, const Finding& finding, Readings readings
 }  // namespace
 
 bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Reading> readings) {
-  if (finding.period == 0) return false;
+  // Steps that are known only together cannot show a period of not many more.
+  const auto is_wide = [&](const Reading& of) {
+    return of.steps > 1 && 2 * of.steps > finding.period ? 1.0 : 0;
+  };
+  if (finding.period == 0 || mean_of(readings, is_wide) > 1 - kNearlyAll) return false;
   // A period is seldom a whole number of ticks, so there each rise is held against the one before.
   if (run.series.in_ticks() && run.was_searched_whole) {
     const std::vector<double> excess_ns = mapped(readings, &Reading::excess_ns);
@@ -94,11 +98,7 @@ bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Re
 
 Question question_of_stalls(const Run& run, const Finding& finding,
                             std::span<const uint32_t> peers) {
-  std::vector<size_t> columns = columns_in(run.trace, finding.column);
-  append(columns, finding.other_columns);
-  std::ranges::sort(columns);
-  columns.erase(std::ranges::unique(columns).begin(), columns.end());
-  return {columns,
+  return {columns_in(run.trace, finding.column),
           finding.ranks,
           filtered(peers, [&](uint32_t of) { return !finding.names(of); }),
           moments_in(run.series, {&finding.steps, 1}),
@@ -113,7 +113,8 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
   // A tick holds only a piece of a longer stall.
   const Readings stalled = filtered(rises, [&](const Reading& of) {
     const Moment& moment = run.series.moments[of.place];
-    return of.ns > kLeastRise * (moment.by_clock
+    return !run.has_a_stop(of) &&
+           of.ns > kLeastRise * (moment.by_clock
                                      ? std::min(finding.excess_ns, moment.wall_ns / of.steps)
                                      : finding.excess_ns);
   });
@@ -122,10 +123,11 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
     check_regions(run.trace, leads_in(evidence, evidence.readings), finding);
     finding.steady = is_steady(evidence.readings);
   }
+  // The single steps of a widened window are estimates, but their longest times are exact.
+  const bool needs_longest = finding.ranks.empty() || has_widened_windows(run.trace, finding.steps);
   if (finding.shape == Shape::kPeriodic &&
-      !keeps_its_period(
-          run, finding,
-          finding.ranks.empty() ? longest_times(run, finding, rises) : evidence.readings))
+      ((needs_longest && !keeps_its_period(run, finding, longest_times(run, finding, rises))) ||
+       (!finding.ranks.empty() && !keeps_its_period(run, finding, evidence.readings))))
     std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   finding.beneath = finding.period != 0 && finding.shape != Shape::kPeriodic &&
                     !recur_on_each_rank(run, evidence, finding.period);
@@ -136,7 +138,7 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
       (run.was_searched_whole && steps >= kNearlyAll * finding.touched_steps))
     return true;
   finding.shape = Shape::kScattered;
-  if (!run.series.in_ticks()) finding.excess_ns = typical(mapped(stalled, &Reading::ns));
+  if (!run.series.in_ticks()) finding.excess_ns = median(mapped(stalled, &Reading::ns));
   if (evidence.is_whole) {
     finding.touched_steps = 0;
     for (const StepRange some : run.steps_of(stalled)) finding.touch(some);

@@ -111,7 +111,16 @@ bool has_its_place(const Report& report, std::span<const Evidence> evidence,
 }
 
 // A diagnosis goes, or is put in doubt, where the measured figures speak against it.
-void check_diagnosis(const query::Trace& trace, size_t peers, Finding& finding) {
+void check_diagnosis(const Report& report, size_t peers, Finding& finding) {
+  const query::Trace& trace = report.trace;
+  // Widened windows leave a part of another finding's load behind, in that one's region.
+  const auto is_anothers = [&](Where region) {
+    return region && std::ranges::count(report.findings, region, &Finding::column) > 0;
+  };
+  if (finding.kind >= Kind::kLingering &&
+      (is_anothers(finding.column) || is_anothers(finding.top_column)) &&
+      has_widened_windows(trace, report.series.steps))
+    finding.column = finding.top_column = std::nullopt;
   if (!finding.claim) return;
   // What most of a group takes is its usual transfer, and the few others may have less to exchange.
   if (finding.kind == Kind::kSlowCommunication)
@@ -147,7 +156,7 @@ void check_findings(const Effort& effort, Report& report) {
     const auto own =
         std::exchange(rest, rest.subspan(questions[i].size())).first(questions[i].size());
     if (check_facts(run, own, peers[i], finding) && has_its_place(report, own, finding)) {
-      check_diagnosis(report.trace, peers[i].size(), finding);
+      check_diagnosis(report, peers[i].size(), finding);
       // The counts' sums are those of all groups.
       if (facts_of(finding) == Facts::kSlowdown && !report.group)
         finding.reason = reason_of_slowdown(report.trace, report.series, finding.claim.value());

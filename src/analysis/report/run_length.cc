@@ -75,8 +75,10 @@ double longest_ratio(const query::Trace& trace, const Sample& sample, const Seri
   const double chance = std::min(scatter, 0.75 * kLeastSaving);
   const double ratio = quantile(ratios, kLastRanks) - mean(ratios) + exact_mean -
                        std::max({2 * kErrorOfLongest, error_ns / series.wall_ns, chance});
-  // A lead that is no larger than such errors may be all theirs, or none.
-  return ratio < 1 + kLeastExcess ? std::midpoint(1.0, ratio) : ratio;
+  // A lead that is no larger than such errors may be all theirs, or none. That doubt fades as the
+  // lead grows to twice their size.
+  const double lead_left = ratio - 1;
+  return ratio - std::clamp(2 * kLeastExcess - lead_left, 0.0, std::max(lead_left, 0.0)) / 2;
 }
 
 }  // namespace
