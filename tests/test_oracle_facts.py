@@ -28,6 +28,10 @@ ONCE_FALSE = {
     "the number of stalls in the region that is named": 695000041,
     "a period in steps that widened windows only estimate": 8695000044,
     "the size of stalls beside a stop": 7695000012,
+    "the size of stalls beside a host that turns slow": 8697000091,
+    "a slow group's rhythm in ticks": 697000105,
+    "throughout, in windows of many widths": 8697000087,
+    "a period that is no whole number of ticks": 697000521,
 }
 
 

@@ -83,7 +83,19 @@ def in_these_steps(read: Reading, told: str) -> None:
     read.check("when", all(line[numbers_in(steps)].mean() > usual for steps in told.split(", ")))
 
 
-@says(r"(?:for {L} in )?every {L} from {S}", clause=True)
+@says(r"about every {L} from {S}, for {L} at a time", clause=True)
+def roughly_periodic(read: Reading, period: str, first: str, length: str) -> None:
+    """The series is most like itself about one period later, and not yet after half of one."""
+    finding, steps = read.finding, read.steps_in(period)
+    series = (read.excess() if finding["ranks"] else read.line(finding["region"]).max(1))[read.steps()]
+    series = series - series.mean()
+    lags = np.arange(max(int(steps / 2), 1), min(int(1.5 * steps) + 1, len(series)))
+    likeness = np.array([series[:-lag] @ series[lag:] for lag in lags])
+    read.check("period", read.truth.by_ticks and likeness.max() > 0 and number(length) < number(period)
+               and abs(lags[likeness.argmax()] - steps) <= max(ESTIMATE * steps, 1))
+
+
+@says(r"(?:for {L} in )?(?<!about )every {L} from {S}", clause=True)
 def periodic(read: Reading, length: str, period: str, first: str) -> None:
     """Ticks cut a period unevenly, so there each rise may lie a tick further on."""
     finding, steps = read.finding, round(read.steps_in(period))

@@ -110,19 +110,20 @@ struct Finding {
       {};  // Where the saving comes from besides, the largest first.
 
   When::Shape shape = When::Shape::kAlways;
-  bool steady = true;           // Each quarter of its steps bears its claim out.
-  bool has_holes = false;       // Some of its steps plainly do not.
-  bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
-  bool beneath = false;         // It shows only apart from the other findings.
-  bool staggered = false;       // Some of its ranks begin later, or of kRunsOn end earlier.
-  bool at_least = false;        // Its figures may be far too low.
-  bool is_doubtful = false;     // Another cause would give the same values.
-  bool masked = false;          // It saves far more once later findings are fixed too.
-  bool follows_steps = false;   // It came after its one step, which is the last that was saved.
-  bool had_ended = false;       // Of a hang: the ranks that it waited for were gone.
-  bool is_uncounted = false;    // Of load that moves: the trace's counts plainly do not follow it.
-  StepRange steps = {};         // From the first that it touched to the last.
-  uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
+  bool steady = true;            // Each quarter of its steps bears its claim out.
+  bool has_holes = false;        // Some of its steps plainly do not.
+  bool beside_unnamed = false;   // Its claim leaves out the peers that other findings name.
+  bool beneath = false;          // It shows only apart from the other findings.
+  bool staggered = false;        // Some of its ranks begin later, or of kRunsOn end earlier.
+  bool is_period_rough = false;  // Its rises come about that far apart, but keep no beat.
+  bool at_least = false;         // Its figures may be far too low.
+  bool is_doubtful = false;      // Another cause would give the same values.
+  bool masked = false;           // It saves far more once later findings are fixed too.
+  bool follows_steps = false;    // It came after its one step, which is the last that was saved.
+  bool had_ended = false;        // Of a hang: the ranks that it waited for were gone.
+  bool is_uncounted = false;     // Of load that moves: the trace's counts plainly do not follow it.
+  StepRange steps = {};          // From the first that it touched to the last.
+  uint64_t climbing_steps = 0;   // Those before a spell in which it was already growing.
   std::vector<uint64_t> falls = {};  // Of a slowdown that climbs: the steps at which it fell back.
   uint64_t touched_steps = 0;
   uint64_t measured_steps = 0;  // Zero unless its figures are of only so many of its steps.

@@ -386,9 +386,10 @@ Causes find_stalls_across_ticks(const Replay& replay, size_t reach, bool load_mo
     if (stays.size() < kFewestStays || all_ns < kLeastExcess * replay.series.recorded_ns) continue;
     Stalls pieces = flattened(mapped(stays, &Stay::pieces));
     sort_by_plane(pieces);
+    const Stalls starts = mapped(stays, [](const Stay& of) { return of.pieces[0]; });
     // Load that moves puts many ranks out of step at once, and for longer than `reach`. And a rank
     // that is ahead again within each such span has load that lasts.
-    if ((load_moves && stays.size() > 2 * count_different(pieces, &Stall::plane)) ||
+    if ((load_moves && stays.size() > 2 * count_different(starts, &Stall::plane)) ||
         stays.size() * (2 * reach + 1) >
             (pieces.back().plane - pieces[0].plane + 1) * count_different(pieces, &Stall::rank))
       continue;

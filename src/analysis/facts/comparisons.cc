@@ -59,6 +59,16 @@ bool lasts(const Claim& claim, const Evidence& evidence) {
          kLasts;
 }
 
+// Windows differ in width, and a quarter is one of the steps.
+Readings step_by_step(const Readings& readings) {
+  Readings steps;
+  for (Reading of : readings) {
+    const auto count = static_cast<size_t>(std::exchange(of.steps, 1));
+    steps.insert(steps.end(), count, of);
+  }
+  return steps;
+}
+
 // Says of the readings' course no more than they show.
 void check_course(const Run& run, const Evidence& evidence, const Readings& named,
                   Finding& finding) {
@@ -66,7 +76,7 @@ void check_course(const Run& run, const Evidence& evidence, const Readings& name
     finding.shape = Shape::kSpell;
     if (finding.kind == Kind::kDrift) finding.kind = Kind::kOverloaded;
   }
-  finding.steady = finding.shape == Shape::kDrift || is_steady(named);
+  finding.steady = finding.shape == Shape::kDrift || is_steady(step_by_step(named));
   // Fewer windows cannot show that each quarter has it.
   if (finding.shape == Shape::kAlways && !run.series.in_ticks() &&
       has_widened_windows(run.trace, finding.steps) && run.trace.windows(finding.steps).size() < 4)

@@ -49,9 +49,9 @@ void check_load(const Run& run, std::span<const Evidence> evidence, std::span<co
 
 // The tests that several kinds share.
 
-// Whether a series over the readings' moments is raised in the steps that a period names. A finding
-// whose period fails is scattered.
-bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Reading> readings);
+// Whether a series over the readings' moments is raised in the steps that a period names. In ticks
+// it may keep to it only roughly, which the finding then notes.
+bool keeps_its_period(const Run& run, Finding& finding, std::span<const Reading> readings);
 
 // The regions in which a question must compare the two sides, for "most of all" and "some of the
 // loss is in".

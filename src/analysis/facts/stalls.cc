@@ -53,28 +53,8 @@ Readings longest_times(const Run& run, const Finding& finding, Readings readings
   return readings;
 }
 
-}  // namespace
-
-bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Reading> readings) {
-  // Steps that are known only together cannot show a period of not many more.
-  const auto is_wide = [&](const Reading& of) {
-    return of.steps > 1 && 2 * of.steps > finding.period ? 1.0 : 0;
-  };
-  if (finding.period == 0 || mean_of(readings, is_wide) > 1 - kNearlyAll) return false;
-  // A period is seldom a whole number of ticks, so there each rise is held against the one before.
-  if (run.series.in_ticks() && run.was_searched_whole) {
-    const std::vector<double> excess_ns = mapped(readings, &Reading::excess_ns);
-    const double usual_ns = quantile(excess_ns, kRestQuantile);
-    const auto rises_ns =
-        mapped(excess_ns, [&](double ns) { return std::max(ns - usual_ns, 0.0); });
-    // A dip does not end a rise.
-    const auto is_high = [&, least_ns = typical(rises_ns) / 2,
-                          reach = finding.period / 4](size_t i) {
-      return std::ranges::any_of(indexes(i - std::min<size_t>(i, reach), i + 1),
-                                 [&](size_t of) { return rises_ns[of] > least_ns; });
-    };
-    return are_mostly(distances_of(run, readings, is_high), finding.period);
-  }
+// Whether nearly all of the steps that a period names are raised, and few of the others.
+bool is_on_beat(const Run& run, const Finding& finding, std::span<const Reading> readings) {
   std::map<uint64_t, Readings> beats;  // By period.
   std::vector<double> others_ns;
   for (const Reading& of : readings) {
@@ -96,6 +76,34 @@ bool keeps_its_period(const Run& run, const Finding& finding, std::span<const Re
           quantile(others_ns, kNearlyAll) - median(others_ns) < kNearlyAlways * rise_ns);
 }
 
+// A period is seldom a whole number of ticks, so this holds each rise against the one before.
+bool recurs_in_ticks(const Run& run, const Finding& finding, std::span<const Reading> readings) {
+  const std::vector<double> excess_ns = mapped(readings, &Reading::excess_ns);
+  const double usual_ns = quantile(excess_ns, kRestQuantile);
+  const auto rises_ns = mapped(excess_ns, [&](double ns) { return std::max(ns - usual_ns, 0.0); });
+  // A dip does not end a rise.
+  const auto is_high = [&, least_ns = typical(rises_ns) / 2, reach = finding.period / 4](size_t i) {
+    return std::ranges::any_of(indexes(i - std::min<size_t>(i, reach), i + 1),
+                               [&](size_t of) { return rises_ns[of] > least_ns; });
+  };
+  return are_mostly(distances_of(run, readings, is_high), finding.period);
+}
+
+}  // namespace
+
+bool keeps_its_period(const Run& run, Finding& finding, std::span<const Reading> readings) {
+  // Steps that are known only together cannot show a period of not many more.
+  const auto is_wide = [&](const Reading& of) {
+    return of.steps > 1 && 2 * of.steps > finding.period ? 1.0 : 0;
+  };
+  if (finding.period == 0 || mean_of(readings, is_wide) > 1 - kNearlyAll) return false;
+  // A slow group's rhythm in ticks is only that in which the groups meet.
+  if (run.series.in_ticks() && finding.kind == Kind::kSlowGroup) return false;
+  if (is_on_beat(run, finding, readings)) return true;
+  finding.is_period_rough = true;
+  return run.series.in_ticks() && run.was_searched_whole && recurs_in_ticks(run, finding, readings);
+}
+
 Question question_of_stalls(const Run& run, const Finding& finding,
                             std::span<const uint32_t> peers) {
   return {columns_in(run.trace, finding.column),
@@ -111,7 +119,7 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
   for (const size_t i : indexes(rises.size()))
     std::tie(rises[i].ns, rises[i].peers_ns) = std::pair(evidence.details[i].rise_ns, 0);
   // A tick holds only a piece of a longer stall.
-  const Readings stalled = filtered(rises, [&](const Reading& of) {
+  Readings stalled = filtered(rises, [&](const Reading& of) {
     const Moment& moment = run.series.moments[of.place];
     return !run.has_a_stop(of) &&
            of.ns > kLeastRise * (moment.by_clock
@@ -133,17 +141,21 @@ bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {
                     !recur_on_each_rank(run, evidence, finding.period);
 
   // Other causes make rises too, so a search of all steps knows better which are these stalls.
-  const double steps = sum_of(stalled, &Reading::steps);
   if (finding.shape == Shape::kPeriodic ||
-      (run.was_searched_whole && steps >= kNearlyAll * finding.touched_steps))
+      (run.was_searched_whole &&
+       sum_of(stalled, &Reading::steps) >= kNearlyAll * finding.touched_steps))
     return true;
   finding.shape = Shape::kScattered;
-  if (!run.series.in_ticks()) finding.excess_ns = median(mapped(stalled, &Reading::ns));
+  if (!run.series.in_ticks()) {
+    finding.excess_ns = typical(mapped(stalled, &Reading::ns));
+    std::erase_if(stalled,
+                  [&](const Reading& of) { return of.ns < kLeastRise * finding.excess_ns; });
+  }
   if (evidence.is_whole) {
     finding.touched_steps = 0;
     for (const StepRange some : run.steps_of(stalled)) finding.touch(some);
   } else {
-    finding.touched_steps = std::llround(steps);
+    finding.touched_steps = std::llround(sum_of(stalled, &Reading::steps));
     finding.measured_steps = std::llround(sum_of(rises, &Reading::steps));
   }
   return true;

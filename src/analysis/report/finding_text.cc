@@ -91,6 +91,9 @@ struct Writer {
     const std::string span = span_text(trace, steps);
     if (finding.follows_steps)
       return fmt::format("for {} after {}", duration_text(finding.lost_ns), first);
+    if (finding.shape == Shape::kPeriodic && finding.is_period_rough)
+      return fmt::format("about every {} from {}, for {} at a time", period(), first,
+                         length_text(trace, steps, finding.steps_a_period()));
     if (finding.shape == Shape::kPeriodic && finding.steps_a_period() > 1)
       return fmt::format("for {} in every {} from {}",
                          length_text(trace, steps, finding.steps_a_period()), period(), first);
