@@ -91,3 +91,5 @@ above the low band in their regions, and that took the heavy batches too. We tri
 | Batches take their part first, and count in full in the order | Two false savings | 42 | 1 |
 | Beside batches, frequent stalls must be as long as seldom ones | Right | 37 | 2 |
 | **Stalls do not claim the batches' region among their other ones** | Right | 42 | 1 |
+
+**Now** [Facts are measured again, and estimates are worded as such](facts-and-estimates.md). What is left here are estimates that miss, and causes that go unnamed.

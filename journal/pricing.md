@@ -179,3 +179,5 @@ In ticks, delays inside a wait look like uneven work, and over a third of the fi
 
 In ticks of a sampled program, a rank that is slower in every function is priced only in those that its finding names. On Gerris that gave 4.5 to 8.6 s
 for a true 12.
+
+**Now** [Facts are measured again, and estimates are worded as such](facts-and-estimates.md). What is left here are estimates that miss.

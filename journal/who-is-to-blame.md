@@ -129,3 +129,5 @@ With [the mended savings](false-savings.md) as well, 29 of the 997 are false, an
 - Without any barrier, a link in the last wait can still be put on its neighbours in the first.
 - A link that a larger cause hides is named less often than before, as the price of believing the model less.
 - A field takes in a single heavy rank in its own region, and a region that runs every few steps is told as a slowdown of all, without its uneven ranks.
+
+**Now** [Facts are measured again, and estimates are worded as such](facts-and-estimates.md). A slow link is a diagnosis, so what is left here are estimates that miss, and causes that go unnamed.

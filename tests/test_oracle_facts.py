@@ -32,6 +32,9 @@ ONCE_FALSE = {
     "a slow group's rhythm in ticks": 697000105,
     "throughout, in windows of many widths": 8697000087,
     "a period that is no whole number of ticks": 697000521,
+    "a slow group whose values decoding lowers": 697000595,
+    "load that seems to move beside a stop": 7697000038,
+    "an all-clear beside a model that misses": 8697000007,
 }
 
 

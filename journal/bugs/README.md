@@ -858,6 +858,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [few_ranks_at_a_lock_get_an_all_clear](few_ranks_at_a_lock_get_an_all_clear.md): Few ranks that write under a lock in every step got no finding.
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
 - [final_output_halves_rank_0s_speed](final_output_halves_rank_0s_speed.md): One final output, or reading the input, halves rank 0's speed in the exported costs.
+- [final_restart_makes_load_move](final_restart_makes_load_move.md): A fixed load and a final restart file were called "Moving load".
 - [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
 - [finished_group_gets_anothers_hang](finished_group_gets_anothers_hang.md): `report --group` gives a group that had finished the hang of another group.
@@ -995,6 +996,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
 - [time_limit_in_an_output_is_a_hang_in_ticks](time_limit_in_an_output_is_a_hang_in_ticks.md): In ticks, a time limit that falls into an ordinary output is called a hang.
 - [time_limit_in_an_output_is_a_hang_over_budget](time_limit_in_an_output_is_a_hang_over_budget.md): In a tight budget, a time limit that falls into an ordinary output is called a hang.
+- [totals_get_idle_time_after_finishing](totals_get_idle_time_after_finishing.md): A trace of one step got about 1% "idle after finishing".
 - [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [two_first_deaths_hide_who_died_first](two_first_deaths_hide_who_died_first.md): Two first deaths hid who died first.

@@ -77,3 +77,5 @@ budget, of the spot, and of noise that lingers.
 
 **Test** `test_what_was_once_false_is_true` in `tests/test_oracle.py`, whose every case fails without the fixes, and
 `test_the_reports_estimates_hold_in_hard_programs`, which is expected to fail. `tests/test_oracle_last_pass.py` has more of both.
+
+**Now** [Facts are measured again, and estimates are worded as such](../facts-and-estimates.md). The savings that miss are estimates, and the manual gives their rate. A few runs in 1,000 still get a false fact.

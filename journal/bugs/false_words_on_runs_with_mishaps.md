@@ -23,3 +23,5 @@ Twelve of those were mended next: [six with a stop](stop_hides_who_waits_for_who
 Of 420 fresh runs from seed 7,200,000,000, 17 are false, and that is open. Three of them were true before. Each has a stop, and now has a false saving of a kind that runs without a stop have too.
 
 **Test** `tests/test_oracle_mishaps.py`, whose open cases are expected to fail. `tests/test_oracle_last_pass.py` has the mended ones.
+
+**Now** [Facts are measured again, and estimates are worded as such](../facts-and-estimates.md). A change in the timeline says that it leaves a hang out, and the steps of a stop count in no comparison. Such runs are a fifth of each scored set.

@@ -72,7 +72,8 @@ std::vector<Question> questions_of_load(const Run& run, const Finding& finding,
   for (const size_t i : indexes(finding.path.size()))
     questions[i].moments = moments_in(run.series, finding.path[i].steps);
   if (finding.kind == Kind::kFront || finding.kind == Kind::kMovingLoad)
-    questions.back().moments = moments_in(run.series, {&finding.steps, 1});
+    questions.back().moments = filtered(moments_in(run.series, {&finding.steps, 1}),
+                                        [&](uint32_t of) { return !run.has_a_stop({of}); });
   return questions;
 }
 

@@ -15,7 +15,7 @@ namespace {
 
 // However large they are, a question is answered from so many blocks.
 constexpr size_t kLeastBlocks = 8;
-// The ranks in question are those that decoding keeps best, so each takes only this share as much
+// A few ranks in question are those that decoding keeps best, so each takes only this share as much
 // of what the decoded values lack as another rank does.
 constexpr float kShareOfNamed = 0.2F;
 // With fewer runs of a region in a block, a stall would be its rank's usual time.
@@ -51,7 +51,9 @@ void correct(const query::Trace& trace, const query::BlockReader& reader, const 
   };
   Line shares = mapped(line, [](float ns) { return ns > 0 ? 1.0F : 0; });
   for (const uint32_t rank : witnesses(trace, moment, question.peers)) shares[rank] = 1;
-  for (const uint32_t rank : witnesses(trace, moment, question.ranks)) shares[rank] = kShareOfNamed;
+  const float own_share =
+      std::clamp(1.0F * question.ranks.size() / (question.peers.size() + 1), kShareOfNamed, 1.0F);
+  for (const uint32_t rank : witnesses(trace, moment, question.ranks)) shares[rank] = own_share;
   const bool is_one = question.columns.size() == 1;
   if (is_one || question.columns == work_columns(trace)) {
     const std::span<const RankValue> slowest =

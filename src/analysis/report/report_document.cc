@@ -63,7 +63,11 @@ bool does_any_stand_out(const Report& report) {
            all[0].lost_ns * report.clock_share >= 2 * least_ns &&
            all[0].lost_ns >= by_chance * report.series.work.imbalance_ns();
   };
-  return std::max({left.lasting_ns, left.periodic_ns, left.moving_ns,
+  // A model that misses the waits can price a large imbalance at nothing. The sums are exact.
+  const bool is_uneven = report.groups.empty() && !report.series.in_ticks() &&
+                         report.account.imbalance_ns >= 2 * kLargeLoss * report.series.wall_ns;
+  return is_uneven ||
+         std::max({left.lasting_ns, left.periodic_ns, left.moving_ns,
                    report.account.finished_ns}) >= least_ns ||
          leads(report.ranks, report.rank_count) ||
          leads(report.hosts, report.trace.hosts().names.size());
