@@ -9,7 +9,7 @@ namespace laggard::analysis {
 namespace {
 
 // A rise is one of a finding's stalls if it has this share of their size.
-constexpr double kLeastRise = 1.0 / 3;
+constexpr double kLeastRise = 0.25;
 // A rank's stalls keep to a period if most of their distances differ from it by less than this.
 constexpr double kOffPeriod = 0.3;
 constexpr double kMostOnPeriod = 0.6;
