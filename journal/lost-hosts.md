@@ -56,6 +56,9 @@ Rows that `close` went without stay on the stores, within that cap, since the ho
 
 That aggregator takes 115 MB without a loss. Of the rest, 190 MB pass while it reads one host's file.
 
+**Open.** About one seed in 700 of `simulation --rebooted` fails with a gap that is longer than its checker allows. In seeds 10330 and 10834 the lost ranks led the others by 10 s, which the
+checker's bound leaves out. None has saved a step without a rank that lived in it.
+
 **What it deleted.** Salvage's own temporary file, and every segment's second copy in an aggregator's memory.
 
 **What it costs.** A census lists silent ranks, which is nothing in a calm run. A proof takes up to two records without steps. After it, the ledger's sum of rings is taken on trust once.

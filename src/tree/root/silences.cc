@@ -161,7 +161,9 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
   }
   for (step = std::max(step, first_step); step < end; ++step) {
     const auto& found = census.steps(static_cast<int>(step - first_step));
-    note.set_doubt_ns(note.doubt_ns() - least_length_ns(found, step, usual_ns, note));
+    const int64_t length_ns = least_length_ns(found, step, usual_ns, note);
+    note.set_doubt_ns(note.doubt_ns() - length_ns);
+    if (note.age_ns() > 0) note.set_age_ns(note.age_ns() + length_ns);  // As own_steps grows.
     if (note.doubt_ns() < 0) return step + 1;
   }
   note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(end).own_steps));
