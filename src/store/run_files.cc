@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 #include <utility>
 
 #include "format/file.h"
@@ -148,8 +147,8 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
 // Of the last record of a log that is older than its state.
 bool RunFiles::was_never_replaced(const Mark& last) const {
   const uint64_t offset = last.bytes() - last.last_bytes();
-  for (const RunState::Rewrite& rewrite : std::views::reverse(rewrites_)) {
-    if (rewrite.offset() == offset) return rewrite.chain() == last.chain();
+  for (auto rewrite = rewrites_.rbegin(); rewrite != rewrites_.rend(); ++rewrite) {
+    if (rewrite->offset() == offset) return rewrite->chain() == last.chain();
   }
   return offset >= (rewrites_.empty() ? written_once_from_ : rewrites_[0].written_once_from());
 }

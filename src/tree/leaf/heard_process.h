@@ -76,9 +76,9 @@ struct HeardProcess {
 
   // Its agent.
   net::Time heard_at{};
-  bool was_heard_from_segment = false;  // Which is no sign that it still runs.
   int64_t reported_ns = 0;              // When it sent its latest message, on the run's clock.
   int64_t agent_spoke_ns = 0;           // The same, but never for a segment.
+  bool was_heard_from_segment = false;  // Which is no sign that it still runs.
   bool agent_leaves = false;
 
   const wire::Observation& observed() const {

@@ -259,7 +259,7 @@ Ranks proven_ranks(const format::Ledger& ledger, uint32_t ranks) {
 }
 
 Ranks ranks_meant(const wire::Gone& gone, const format::Silence& silence, uint32_t ranks) {
-  const Ranks silent = format::from_runs(silence.ranks(), ranks);
+  Ranks silent = format::from_runs(silence.ranks(), ranks);
   if (!gone.host().empty() && gone.host() == silence.host()) return silent;
   Ranks named;
   for (const format::RankRange& range : gone.ranks()) {
