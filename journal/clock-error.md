@@ -30,7 +30,7 @@ It deleted the checkers' excuses for a run's length and for the times of deaths.
 ## What is left
 
 - Two clocks cannot be related while all who know the first are silent. The shift is then marked, and not mended.
-- A leap goes unseen if every host that was told before it has already gone. Linux's steady clock does not leap.
+- A leap goes unseen if every host that was told before it has already gone. Linux's steady clock does not leap. `simulation --segments --seed 873100213` was one: 15.7 s became 17.5 s.
 - Rings without ticks take the clock anew at each look, and keep no error. A link that is always slow dates their start that much too early.
 
 ## What it costs

@@ -37,6 +37,9 @@ It deleted `has_time_without_rows`, the choice of which running ranks to seal, `
 | No word from any handler, so it was a signal | | Rejected. A bare `exit_group`, or an `exec`, looks the same |
 | Wrapping `quick_exit` too | | Not built. It has two versions in glibc, and the kernel covers it |
 
+An agent that starts just after an end has no handle, while the host's witness has one and looks only twice a second. `tests/faults`' `dying_processes@414` showed that race. A witness now marks
+the rings that it watches, and a reader that finds the mark waits for its word, for 0.9 s in all.
+
 ## Options that lost
 
 | Option | Why not |

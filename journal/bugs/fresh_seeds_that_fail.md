@@ -20,6 +20,7 @@ A seed's run changes with the code, so these may not repeat.
 | `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. One host sealed its ranks before the steady clocks of both aggregators jumped, and the other was first told the clock after that. The stated error does not cover it |
 | `--counts` 562401045 and ten more | Cells are missing | The checker, in those that were looked at: a tiny budget gives up a block's counts first, and says so, but it read them as zeros. Corrected |
 | `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before. Corrected |
+| `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. Aggregators' steady clocks leapt after one host had gone and before the other was told, so [no ring saw it](../clock-error.md#what-is-left) |
 | 650000257, of three kinds | The same, of rank 2 | The checker: that rank was ahead, and had died before a gap. Corrected |
 
 **Fix** None for the others. After the first corrections, 3,000 fresh seeds each of the usual kind, `--rough`, `--counts` and `--segments` had only 650000257.

@@ -91,6 +91,9 @@ class KernelProbe final : public ProcessProbe {
     if (status) has_failed_ = *status != 0;
     return has_failed_;
   }
+  void await_other_watcher(const std::function<bool()>& has_told) override {
+    handles_->await_other_watcher(has_told);
+  }
   int64_t pid() override { return is_visible_ ? process_.pid : 0; }
 
  private:

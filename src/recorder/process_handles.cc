@@ -142,4 +142,11 @@ std::optional<int> ProcessHandles::wait_status(size_t place) const {
   return facts.wait_status;
 }
 
+// A witness looks twice a second.
+void ProcessHandles::await_other_watcher(const std::function<bool()>& has_told) {
+  constexpr int kMostNaps = 90;
+  for (; naps_ < kMostNaps && !has_told(); ++naps_)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+}
+
 }  // namespace laggard

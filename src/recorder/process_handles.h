@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -29,6 +30,8 @@ class ProcessHandles {
   int64_t last_moment_ns(size_t place) const;
   // As waitpid gave it to the parent. Empty until then, and before Linux 6.15.
   std::optional<int> wait_status(size_t place) const;
+  // Sleeps until `has_told` holds, but for less than a second in all.
+  void await_other_watcher(const std::function<bool()>& has_told);
 
  private:
   class EndTimer;
@@ -37,6 +40,7 @@ class ProcessHandles {
   std::deque<Descriptor> handles_;
   std::vector<int64_t> missed_since_ns_;  // When each that has ended was last found alive, or -1.
   int64_t asked_ns_ = 0;
+  int naps_ = 0;
   std::unique_ptr<EndTimer> timer_;
 };
 

@@ -31,6 +31,9 @@ int64_t beside_ticks(int64_t ns, uint32_t level) {
 // In place of the base's checksum, which is odd.
 constexpr uint32_t kLeftToCalendar = 0xCA1E'0DA2;
 
+// In place of the process's status, while someone watches it who may learn that.
+constexpr uint32_t kWatched = 0x3a7c4ed0;
+
 uint32_t checksum_of_base(int64_t base_ns) { return checksum_of(&base_ns, sizeof base_ns, 0) | 1; }
 
 // Writes only what differs, since the recorder reads the same cache lines.
@@ -219,7 +222,7 @@ class ProcessRing final : public Ring {
       // That takes a thread, which a quick launch is not worth.
       if (has_clock() && alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs)
         process_->time_its_end();
-      if (ended) refresh();
+      ended ? refresh() : replace_status(0, kWatched);
     }
     if (pieces_.finished() || !has_clock()) return process_state_ == ProcessState::kRunning;
     const int64_t seen_ns = ring_->alive_ns;
@@ -241,6 +244,11 @@ class ProcessRing final : public Ring {
     return process_state_ != ProcessState::kRunning && !pieces_.finished();
   }
 
+  void replace_status(uint32_t old, uint32_t status) {
+    if (ring_->status.load(std::memory_order_relaxed) == old)
+      ring_->status.compare_exchange_strong(old, status);
+  }
+
   // The kernel has the last word, and may not tell a later reader of the ring.
   ProcessState way_of_end() {
     if (pieces_.finished()) return ProcessState::kFinished;
@@ -248,6 +256,10 @@ class ProcessRing final : public Ring {
       if (const std::optional<bool> has_failed = process_->has_failed())
         ring_->note_status(*has_failed);
     }
+    // A reader that came too late to ask the kernel may be ahead of one that can.
+    if (process_->alive_ns() == 0)
+      process_->await_other_watcher([this] { return ring_->status != kWatched; });
+    replace_status(kWatched, 0);
     if (ring_->status == RingHeader::kFailed) return ProcessState::kDied;
     // Only a sound record of where it ended lets all after that count as zero.
     const bool has_finished = ring_->status == RingHeader::kExitedWell && pieces_.has_sound_start();

@@ -2,6 +2,7 @@
 // ProcessProbe.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -26,6 +27,8 @@ class ProcessProbe {
   virtual bool has_timed_its_end() { return false; }
   // Of one that has ended, if the kernel says: whether its status is any other than zero.
   virtual std::optional<bool> has_failed() = 0;
+  // Gives another watcher a moment to tell that, until `has_told` holds.
+  virtual void await_other_watcher(const std::function<bool()>& /*has_told*/) {}
   // Zero if the process cannot be seen from here.
   virtual int64_t pid() = 0;
 };
