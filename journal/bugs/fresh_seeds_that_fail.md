@@ -18,9 +18,10 @@ A seed's run changes with the code, so these may not repeat.
 | `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md). Since mended |
 | `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart. It no longer fails |
 | `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. One host sealed its ranks before the steady clocks of both aggregators jumped, and the other was first told the clock after that. The stated error does not cover it |
+| `--segments` 873000133, `--timed` 874000194 | A death is dated 2.3 s late | The product. A host sealed its rings after an aggregator's steady clock had jumped. Not traced further |
+| 872200321 | A run of 5.7 s is saved as 6.7 s | The product, with no jump. A host sealed its rings and left while the roots changed. Not traced further |
 | `--counts` 562401045 and ten more | Cells are missing | The checker, in those that were looked at: a tiny budget gives up a block's counts first, and says so, but it read them as zeros. Corrected |
 | `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before. Corrected |
-| `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. Aggregators' steady clocks leapt after one host had gone and before the other was told, so [no ring saw it](../clock-error.md#what-is-left) |
 | 650000257, of three kinds | The same, of rank 2 | The checker: that rank was ahead, and had died before a gap. Corrected |
 
 **Fix** None for the others. After the first corrections, 3,000 fresh seeds each of the usual kind, `--rough`, `--counts` and `--segments` had only 650000257.

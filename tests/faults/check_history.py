@@ -33,7 +33,7 @@ from pathlib import Path
 from observer import digest, end_of, objects
 
 REASONS = ["ring_full", "process_died", "missing", "budget", "too_many_regions", "not_in_input", "uncodable",
-           "ring_version"]
+           "ring_version", "process_ended", "no_ring"]
 WINDOW_ERROR = 0.02
 
 

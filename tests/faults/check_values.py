@@ -130,7 +130,8 @@ def check_saved(window, plane, lists, regions, recorded):
 def check_gap(gap, plane, recorded):
     if not np.isnan(plane).all():
         yield f"partial: {gap} has values"
-    evidence = {"ring_full": recorded.full, "process_died": recorded.cut}.get(gap["reason"])
+    evidence = {"ring_full": recorded.full, "process_died": recorded.cut,
+                "process_ended": recorded.cut}.get(gap["reason"])
     if evidence is None:
         return
     if not evidence[steps_of(gap)].any(axis=1).all():

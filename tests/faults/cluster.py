@@ -234,6 +234,9 @@ class Run:
 
     def excuse(self, reasons, ranks=None, first_step=None):
         """Allows gaps, by default from the first step that is not yet settled."""
+        # Earlier kernels do not tell a tracer that a signal has killed a process.
+        if "process_died" in reasons and tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15):
+            reasons = [*reasons, "process_ended"]
         self.journal.add("excuse", reasons=reasons, ranks=ranks,
                          first_step=self.progress()[1] if first_step is None else first_step)
 
