@@ -40,7 +40,7 @@ std::string shares_text(const Report& report) {
 
 // Without a clock, only the mean rank's time is exact.
 std::string wall_text(const Report& report) {
-  const std::string text = duration_text(report.series.wall_ns);
+  std::string text = duration_text(report.series.wall_ns);
   if (!report.least_wall_ns) return text;
   const std::string least = duration_text(*report.least_wall_ns);
   return fmt::format("at least {}{}", least, least == text ? "" : ", and probably " + text);

@@ -23,14 +23,15 @@ void add_wide_stalls(const BlockShape& shape, const TileView& tile, Summary& sum
     return place < steps.size() ? steps[place].first : UINT64_MAX;
   };
   BlockShape part = shape;
-  for (size_t own = 0; own < steps.size(); own += kOwnSteps) {
+  for (size_t own = 0, next = 0; own < steps.size(); own = next) {
     const size_t end = std::min(own - std::min(own, kSideSteps) + kSearchedSteps, steps.size());
+    next = end < steps.size() ? own + kOwnSteps : end;  // The last search has all that are left.
     part.windows.assign(steps.begin() + (end - std::min<size_t>(end, kSearchedSteps)),
                         steps.begin() + end);
     Summary found = summarize_tile(part, TileGrid(tile, part.regions, part.windows));
     const uint64_t edge = step_at(end < steps.size() ? end - kSideSteps : end);
     for (const std::span<const Stall> streak : streaks_in(found.stalls)) {
-      if (streak[0].step >= step_at(own) && streak[0].step < step_at(own + kOwnSteps) &&
+      if (streak[0].step >= step_at(own) && streak[0].step < step_at(next) &&
           streak.back().step < edge)
         summary.stalls.insert(summary.stalls.end(), streak.begin(), streak.end());
     }
