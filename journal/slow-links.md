@@ -31,7 +31,8 @@ rates that are a factor of two apart, and going also needs the run to be behind.
 - **Stale news looked like good news.** The first version was behind only if a recorded block was unsaved, or ranks were silent. Through a
   full link, reports keep coming but grow older, so the ranks seemed merely slow. The age of the news now counts.
 - **So did stale replies.** In one seed of 300, an aggregator on 488 bytes a second answered every heartbeat, each a little later, and its measurement
-  never arrived. It now says at once that it has heard the question.
+  never arrived. It now says at once that it has heard the question, and replies that stay old count as a rate of zero. Seed 67204014, one of
+  10,000, showed that they can also grow old after that.
 - **The need was taken from the root's time of a step,** which is measured over one block, and read 4 or 8 MB/s for the same rows. A new root
   had none yet. It now has its own count over 5 s.
 - **Equal links are not measured as equal if they lose packets.** In one seed of some thousands, two links that each lost 20% took 24 and 64 kB/s, and a tile

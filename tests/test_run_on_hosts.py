@@ -93,7 +93,7 @@ def test_mpirun_gets_an_agent_on_each_host_and_services_on_the_spare_ones(laggar
     require_steps(laggard, "t.lag", 5, 80)
     assert laggard.json("info", "t.lag")[0]["state"] == "finished"
     plan = plan_of(tmp_path)
-    assert plan["stores"] == ["n2", "n3", "n1"] and plan["aggregators"] == ["n2", "n3"]
+    assert plan["stores"] == ["n2", "n1", "n0"] and plan["aggregators"] == ["n2", "n3"]
     assert len(list(tmp_path.glob("t.lag.work-*/store*"))) == 1
     assert "share" not in said and site.leftovers() == []
 
@@ -201,7 +201,7 @@ def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_unt
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
     # The run can end before its replacement is on record, since the other two stores suffice once it has answered.
-    assert "takes place 0" in (work / "logs" / "host-n0.log").read_text()
+    assert "takes place 0" in (work / "logs" / "host-n3.log").read_text()
 
 
 def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tmp_path, wait_until):
@@ -211,14 +211,14 @@ def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tm
     let_hosts_join(site, tmp_path, wait_until)
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
     lose(laggard, site, "n2")
-    site.signal(SIGKILL, laggard, "n3", "store")
+    site.signal(SIGKILL, laggard, "n1", "store")
     wait_until(lambda: plan_of(tmp_path)["stores"][0] != "n2" and serving_stores(laggard, site, tmp_path) == 3)
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
-    assert plan_of(tmp_path)["stores"] == ["n0", "n3", "n1"]
+    assert plan_of(tmp_path)["stores"] == ["n3", "n1", "n0"]
     assert [log.name for log in tmp_path.glob("t.lag.work-*/logs/store?.*.log")] == ["store0.1.log"]
     notices = tmp_path.glob("t.lag.work-*/board/stores/*.json")
-    assert {notice.stem: json.loads(notice.read_text()) for notice in notices} == {"0-1": "n0"}
+    assert {notice.stem: json.loads(notice.read_text()) for notice in notices} == {"0-1": "n3"}
 
 
 def test_a_run_may_end_while_a_store_is_being_replaced(laggard, site, tmp_path, wait_until):
@@ -227,7 +227,7 @@ def test_a_run_may_end_while_a_store_is_being_replaced(laggard, site, tmp_path, 
                          f"{stepper(laggard, 100, 80)}", tmp_path)
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
     lose(laggard, site, "n2")
-    site.signal(SIGKILL, laggard, "n3", "store")
+    site.signal(SIGKILL, laggard, "n1", "store")
     require_finished(laggard, command, 100)
 
 

@@ -38,6 +38,7 @@ add_test(NAME simulation.segments COMMAND simulation --segments --count ${seeds_
 math(EXPR seeds_with_full_hosts "${seeds_per_test} / 5")
 add_test(NAME simulation.full_hosts COMMAND simulation --full-hosts --count ${seeds_with_full_hosts})
 add_test(NAME simulation.slow_links COMMAND simulation --slow-links --count ${seeds_per_test})
+add_test(NAME simulation.slow_links_seed_67204014 COMMAND simulation --slow-links --seed 67204014)
 add_test(NAME simulation.false_alarm COMMAND simulation --false-alarm --count ${seeds_per_test})
 add_test(NAME simulation.rebooted COMMAND simulation --rebooted --count ${seeds_per_test})
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})

@@ -115,9 +115,12 @@ std::optional<wire::LinkQuestion> SlowLinks::question() const {
 // carrying nothing. The replies that a cut has held come all at once, and do not count.
 std::optional<uint64_t> SlowLinks::rate_in(const wire::HeartbeatReply& reply) {
   const wire::LinkRate& answer = reply.link_rate();
-  if (reply.has_link_rate() && answer.question() == question_.id())
-    return answer.has_rate() ? std::optional(answer.rate()) : std::nullopt;
-  if (!question() || io_.now() - asked_at_ < kBehind) return std::nullopt;
+  const bool knows_question = reply.has_link_rate() && answer.question() == question_.id();
+  if (knows_question && answer.has_rate()) return answer.rate();
+  // A fresh reply speaks of the question for just as long as the heartbeats do.
+  const bool is_old =
+      question() ? !knows_question && io_.now() - asked_at_ >= kBehind : knows_question;
+  if (!is_old) return std::nullopt;
   std::optional<net::Time>& late_since = links_[reply.aggregator()].late_since;
   if (!late_since) late_since = io_.now();
   return io_.now() - *late_since >= kBehind ? std::optional<uint64_t>(0) : std::nullopt;

@@ -37,7 +37,7 @@ class SlowLinks {
   struct Link {
     std::optional<uint64_t> rate;         // Bytes a second, in answer to the latest question.
     bool is_short = false;                // By its latest answer to any.
-    std::optional<net::Time> late_since;  // Its replies have been from before that question.
+    std::optional<net::Time> late_since;  // Its replies have been old ones.
     // Another's was twice as fast, at the latest question and at the one before.
     bool is_outdone = false;
     bool was_outdone = false;

@@ -131,8 +131,8 @@ def outage_across_the_end(trial, fault, warning):
 
 
 for name, fault, warning in [
-        ("two_stores_out", lambda site: site.paused(site.processes("store", host="n3")
-                                                    + site.processes("store", host="n4")), "saving has stopped"),
+        ("two_stores_out", lambda site: site.paused(site.processes("store", "--run=job", "0")
+                                                    + site.processes("store", "--run=job", "1")), "saving has stopped"),
         ("aggregators_out", lambda site: site.paused(site.processes("aggregator")), "saving has stopped"),
         ("a_full_folder", lambda site: site.disk.full(), "No space left"),
         ("a_hung_folder", lambda site: site.hung_folder(), "saving has stopped"),
@@ -211,7 +211,8 @@ def job_outlasts_the_quorum_of_lasting_stores(trial):
 def ends_amid_a_replacement(trial, moment):
     """If another store restarts as the first is lost, the run's end has to wait for the replacement."""
     site, job = start(trial)
-    lost, restarted = trial.draw.sample(SPARE, 2)
+    # Only the first store's host can go without its ranks.
+    lost, restarted = job.hosts_of("stores")[0], trial.draw.choice(job.hosts_of("stores")[1:])
     site.destroy(lost)
     if trial.draw.random() < 0.5 or moment == "before":
         site.send(site.processes("store", host=restarted), signal.SIGKILL)

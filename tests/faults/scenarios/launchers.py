@@ -83,10 +83,10 @@ def coordinator_killed_while_hosts_are_lost(trial):
         children = site.processes("run", host="head")[1:]  # The standby has no pipe for messages.
         site.send([child for child in children if Path(f"/proc/{child}/fd/2").is_fifo()], signal.SIGKILL)
 
-    site.lose("n4")
+    site.lose("n3")  # It has a store and an aggregator.
     kill_coordinator(12)
     job.says("coordinator has died")
-    job.wait_for_repair("n4")
+    job.wait_for_repair("n3")
     site.destroy("n0")
     kill_coordinator(6)
     job.saves_again()
