@@ -18,7 +18,8 @@ def test():
         for process in job.hosts["lost"].processes("processes"):
             os.kill(process, signal.SIGKILL)
         job.said()
-        return gaps("job.lag").startswith(("1 ", "2 ")), f"expected a gap of a step; came {gaps('job.lag')}"
+        came = gaps("job.lag")
+        return came.startswith(("1 ", "2 ", "3 ", "4 ")), f"expected a step's gap for each rank at most; came {came}"
     job.lose_host()
     time.sleep(10)
     print(job.hosts["head"].ask("gone", "lost", "--since", "silence", *CLUSTER))

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A host that is cut off before its rank starts keeps its rows apart, and nothing takes them if another host is lost.
 
-Trigger: three hosts. One is cut off just before its rank starts. Another is lost 12 s later, as `close` is told.
-CONTROL=1 cuts the first off only after its rank has started.
+Trigger: five hosts. One is cut off just before its rank starts. Another is lost 12 s later, as `close` is told.
+Neither has a store. CONTROL=1 cuts the first off only after its rank has started.
 """
 import re
 import signal
@@ -16,27 +16,29 @@ STEPS = 300
 def scenario(site):
     cut = "ip link set n0 nomaster"
     Path("job").write_text(f"""
-        export WORLD_SIZE=3 COUNTS=$PWD/count
+        export WORLD_SIZE=5 COUNTS=$PWD/count
         sleep 4
         {"" if CONTROL else cut}
-        sh on n0 RANK=1 WORLD_SIZE=3 ./stepper {STEPS} 100 &
-        sh on n1 RANK=2 WORLD_SIZE=3 COUNTS=$COUNTS ./stepper {STEPS} 100 &
+        sh on n0 RANK=1 WORLD_SIZE=5 ./stepper {STEPS} 100 &
+        sh on n2 RANK=2 WORLD_SIZE=5 COUNTS=$COUNTS ./stepper {STEPS} 100 &
+        sh on n1 RANK=3 WORLD_SIZE=5 ./stepper {STEPS} 100 &
+        sh on n3 RANK=4 WORLD_SIZE=5 ./stepper {STEPS} 100 &
         RANK=0 ./stepper {STEPS} 100 &
         sleep 3
         {cut}
         wait""")
     job = site.start(f"$L run --no-mpi --out t.lag {site.reach_hosts()} -- sh job")
     need(until(lambda: site.whole_steps("count", 1) >= 120, 60), "the ranks did not run")
-    site.must("ip link set n1 nomaster")
+    site.must("ip link set n2 nomaster")
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        send([*site.on("n1"), int(Path("/run/n1.pid").read_text())], number)
+        send([*site.on("n2"), int(Path("/run/n2.pid").read_text())], number)
     job.wait(150)
     said = Path("said").read_text()
     close = re.search(r"laggard (close .*) \S+", said)
     need(close, f"no command was printed: {said}")
-    print(said, site.sh(f"$L {close[1]} whole.lag --gone n1")[1])
+    print(said, site.sh(f"$L {close[1]} whole.lag --gone n2")[1])
     saved = site.saved("whole.lag")
     return saved >= STEPS - 50, f"expected all but 50 of {STEPS} steps; came {saved}"
 
 
-main(scenario, hosts=2)
+main(scenario, hosts=4)
