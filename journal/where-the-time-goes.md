@@ -7,7 +7,7 @@ compute, send or wait? That takes the brief's least size: 256 hosts of 128 ranks
 **Method.** `bench/whole_run_on_hosts.py` ran 32,768 ranks x 40 regions x 43,200 steps of `tidewater`, with the unseen seed
 271001, as fast as the cluster took rows. There were 256 hosts of one core, 16 aggregators of two cores with one tile each,
 and three stores, all virtual machines on AMD EPYC processors. Their traffic went through tunnels that use their own cores,
-with a round trip of 3 ms, and such machines can differ twofold in speed. This is one run, at fabd0965. The trace has
+with a round trip of 3 ms, and such machines can differ twofold in speed. This is one run, of a build from shortly before fabd0965. The trace has
 291 MB and no gap, and all 56.6 billion values and 1.8 million lists were checked.
 
 ## How long it took
