@@ -88,7 +88,9 @@ void CopyWatch::check(const std::string& trace, Time calm_since) const {
     const Time due_at = written == log_reached_.end() ? deployment_.world.now() : written->second;
     for (const format::Gap& gap : manifest.block().gaps()) {
       const uint64_t step = gap.first_step();
-      bool lacks_some = gap.cause() != format::Gap::MISSING || gap.more_missing();
+      const bool is_for_lack =
+          gap.cause() == format::Gap::MISSING || gap.cause() == format::Gap::HOST_LOST;
+      bool lacks_some = !is_for_lack || gap.more_missing();
       for (const format::RankRange& ranks : gap.missing()) {
         for (uint32_t rank = ranks.first(); rank < ranks.first() + ranks.count(); ++rank) {
           lacks_some |= !was_to_be_had(rank, schedule.mark_of(step), schedule.mark_of(step + 1),

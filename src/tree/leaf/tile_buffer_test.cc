@@ -104,6 +104,24 @@ class TileBufferTest : public testing::Test {
   TileBuffer tile_{{0, 2}, Plan(1)};
 };
 
+TEST_F(TileBufferTest, ASegmentShortensALifeOnlyOnceItsAgentIsGone) {
+  const auto tell_death = [&](uint64_t recorded, uint64_t serial, net::Time now) {
+    wire::Rows rows;
+    rows.set_serial(serial);
+    rows.mutable_pace()->set_sent_ns(now.count());
+    wire::Rows::Batch& batch = *rows.add_batches();
+    batch.set_state(wire::Rows::DIED);
+    batch.set_recorded(recorded);
+    wire::Credit credit;
+    tile_.take(rows, now, credit);
+    return tile_.lives().processes()[0].recorded;
+  };
+  EXPECT_EQ(tell_death(20, 1, 1h), 20);
+  EXPECT_EQ(tell_death(11, kSerialOfSegments, 1h + 1s), 20);
+  EXPECT_EQ(tell_death(11, kSerialOfSegments, 1h + 2s), 20);
+  EXPECT_EQ(tell_death(11, kSerialOfSegments, 1h + 2 * kSilence), 11);
+}
+
 TEST_F(TileBufferTest, ASegmentErasesNoCountOfThreads) {
   offer({.steps = {0, 1}, .rows = {{0, {1, 2}}}, .threads = 4});
   offer({.steps = {1, 0}, .rows = {}, .threads = 0});

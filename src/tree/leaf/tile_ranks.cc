@@ -116,7 +116,11 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     may_drop_ |= rows.may_drop();
     flush_through_ = std::max(flush_through_, rows.flush_through());
     flush_asked_ns_ = std::max(flush_asked_ns_, rows.flush_asked_ns());
-    hear_life(batch, *process);
+    // A segment may date a death earlier than the agent does, which still has the rows up to there.
+    const bool agent_knows_end =
+        process->end && process->agent_spoke_ns > 0 &&
+        net::Time(rows.pace().sent_ns() - process->agent_spoke_ns) <= kSilence;
+    if (!process->was_heard_from_segment || !agent_knows_end) hear_life(batch, *process);
   }
   if (!senders.empty() && senders.front() && !rows.is_copy()) hear_agent(rows, now);
   if (const uint64_t count = sum_of(rows.batches(), &wire::Rows::Batch::steps))
