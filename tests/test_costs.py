@@ -223,3 +223,13 @@ def test_counts_that_a_balancer_traded_for_each_other_are_fitted_together(laggar
     [model] = json.loads((laggard.folder / "t.costs").read_text())["groups"]
     assert model["unit_ns"] == pytest.approx({"cells": 200, "particles": 20}, rel=0.15)
     assert model["speeds"] == pytest.approx([1] * RANKS, abs=0.05)
+
+
+def test_load_that_its_cells_explain_only_in_part_says_how_far(laggard):
+    """The added regions have meshes of their own, whose cells are not counted."""
+    laggard("simulate", "--pattern", "tidewater", "--ranks", 2048, "--regions", 100, "--steps", 128, "--seed", 73,
+            "--out", "t.lag")
+    found = laggard.json("report", "t.lag", "--search-steps", 16)[0]["findings"]
+    [moving] = [of for of in found if of["title"] == "Moving load"]
+    assert 25 < int(re.search(r"The cells probably explain (\d+)% of it", moving["text"])[1]) < 55
+    assert "noisy" not in " ".join(of["text"] for of in found)

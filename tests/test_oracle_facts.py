@@ -35,6 +35,7 @@ ONCE_FALSE = {
     "a slow group whose values decoding lowers": 697000595,
     "load that seems to move beside a stop": 7697000038,
     "an all-clear beside a model that misses": 8697000007,
+    "a region of every third step as a regrid, in ticks": 697000562,
 }
 
 
@@ -46,6 +47,11 @@ def marks_of(seed):
 def test_no_fact_is_false(seed):
     marks = marks_of(seed)
     assert marks.false_facts == [] and marks.true > 0
+
+
+@pytest.mark.xfail(reason="journal/facts-and-estimates.md")
+def test_no_stall_is_listed_that_runs_into_a_rise_of_all():
+    assert score.mark(697000010, LAGGARD, WRITER, commands=["stragglers"]).false_facts == []
 
 
 def test_particles_that_pile_up_are_one_cause_with_a_narrow_saving():

@@ -49,6 +49,7 @@ def check_slowest(read: Reading, own: Array, share: str, waited: str) -> None:
 
 
 def check_printed_tables(read: Reading) -> None:
+    read.check("table without rows", rows_of(read, "Where$") or not read.report["regions"])
     for read.sentence in rows_of(read, "Where$"):
         found = REGION_ROW.fullmatch(read.sentence)
         read.check("row without a rule", found)

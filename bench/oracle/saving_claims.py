@@ -6,6 +6,7 @@ import numpy as np
 from events import stop_span
 from program import Array
 from reading import ROUNDING, Reading, says
+from wide import Particles
 from words import number, pattern
 
 BALANCE = r"^Load balance is (at most )?{N}(?: among those still running)?(, which is \w+)?"
@@ -229,9 +230,13 @@ def own_rebalancing(read: Reading, period: str, cost: str) -> None:
         read.guess("cost of a rebalance", abs(number(cost) - true) <= 0.3 * true, f"{true:.3g}")
 
 
-@says(r"moves from rank to rank when rebalance runs, about every {L}", clause=True)
-def moves_at_a_rebalance(read: Reading, period: str) -> None:
-    own_rebalancing(read, period, "")
+@says(r"^It moves when {R} runs, about every {L}\.$")
+def moves_at_a_regrid(read: Reading, region: str, period: str) -> None:
+    if region == "rebalance":
+        return own_rebalancing(read, period, "")
+    steps = number(period) / (1 if "step" in period else read.truth.run.wall / read.program.steps)
+    read.guess("moves at a regrid", region == "regrid" and isinstance(read.program, Particles)
+               and abs(steps / read.program.period - 1) < 0.3)
 
 
 @says(r"^No other interval would save much")

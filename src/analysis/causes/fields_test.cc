@@ -200,7 +200,8 @@ TEST(Fields, ParticlesThatPileOntoOtherRanksAtEachRegridAreOneFinding) {
           .trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kMovingLoad)) << answer.page();
   EXPECT_THAT(answer.text(),
-              ::testing::HasSubstr("in particles moves from rank to rank when regrid runs"));
+              ::testing::HasSubstr(
+                  "in particles moves from rank to rank. It probably moves when regrid runs"));
   EXPECT_NEAR(answer.saved_ms_a_step(), 49, 3);
   EXPECT_LT(answer.finding().saving().most_ns, 1.2 * answer.finding().saving().least_ns);
 }

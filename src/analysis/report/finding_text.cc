@@ -210,12 +210,15 @@ struct Writer {
       case Kind::kFront:
       case Kind::kMovingLoad:
         return fmt::format(
-            "{}extra {}{} {}{}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            "{}extra {}{} {}{}{}.{}{}{}", finding.beneath ? "apart from what lasts, " : "",
             finding.is_uncounted ? "time" : "work",
             finding.column || most.empty() ? place : most + ",", finding.beneath ? "probably " : "",
             finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
-            finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
-            finding.shape == Shape::kSpell ? ", " + when() : "", path(), stay());
+            finding.shape == Shape::kSpell ? ", " + when() : "",
+            finding.regrid_column
+                ? fmt::format(" It probably moves {}, about every {}.", regrid, period())
+                : "",
+            path(), stay());
       case Kind::kUnevenBatches:
         return fmt::format(
             "the time{} varies from step to step, probably alike in all stages of a pipeline.",
