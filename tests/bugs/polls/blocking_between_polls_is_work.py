@@ -4,11 +4,13 @@
 Promise: M3, polling is waiting.
 Trigger: between its MPI_Test calls the rank reads a timer's descriptor. The control naps with usleep.
 Nothing tells that read from one of the program's input through a pipe, which is work. So it must be undecided.
-That takes the agent's samples, so the first ten steps are left out. The reads' own time on the processor is work.
+That takes the agent's samples, so the first ten steps may keep work that is too much by its stated error. The reads'
+own time on the processor is work.
 """
 from collections import Counter
 
-from lib.programs import CONTROL, build, figures, judge_kinds, mpirun, rows, run, show
+from lib.communication_threads import error_of
+from lib.programs import CONTROL, build, figures, judge_kinds, mpirun, of_kind, rows, run, show, verdict
 
 build(r"""
 #include <mpi.h>
@@ -23,6 +25,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv); MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 50; ++step) {
     MPI_Request request;
+    if (step == 10 && rank == 0) printf("= early %f\n", worked + busy);
     if (step == 10) waited = worked = busy = 0;
     worked -= now();
     burn(rank == 1 ? 0.04 : 0.01);
@@ -37,10 +40,14 @@ int main(int argc, char** argv) {
   MPI_Finalize();
 }""", f"-DNAPS={int(CONTROL)}")
 true = figures(run([*mpirun(2), "./app"]).stdout)
-sums = Counter()
+early, sums = Counter(), Counter()
 for row in rows():
-    if row["rank"] == "0" and int(row["first_step"]) >= 10:
-        sums[row["region"], row["kind"]] += int(row["ns"] or 0) / 1e9
+    if row["rank"] == "0":
+        (sums if int(row["first_step"]) >= 10 else early)[row["region"], row["kind"]] += int(row["ns"] or 0) / 1e9
 show(sums)
+came, error = of_kind(early, "work"), error_of("main")
+print(f"The first steps have {came:.2f} s of work for {true['early']:.2f}, give or take {error:.2f} s")
+if came > true["early"] + error + 0.02:
+    verdict(False, "their work within its error", "more")
 judge_kinds(sums, true["worked"], true["waited"], 0 if CONTROL else true["waited"],
             slack=true["busy"] + 0.15 * true["waited"])
