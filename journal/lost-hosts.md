@@ -56,14 +56,11 @@ Rows that `close` went without stay on the stores, within that cap, since the ho
 
 That aggregator takes 115 MB without a loss. Of the rest, 190 MB pass while it reads one host's file.
 
-**Open.** About one fresh seed in 300 of `simulation --rebooted` fails.
+**Found by fresh seeds.** A long step that was under way at the last word counted in full against the doubt, and a proof that came in ticks counted no steps. Both stored a rank as absent from
+a step that it had recorded. A leaf that cut its tile anew forgot the host's last word, so a boot proved nothing and the run did not end. Each has a seed among the tests.
 
-| Seeds | What happens | Cause |
-|---|---|---|
-| 20695, 20662, 897200395 | A lost rank is stored as absent from a step that it recorded unheard | In the first, the step that was under way at its last word counts in full against the doubt, though most of its 5 s had passed by then. The time between its last row and its last word should be added to the doubt. In the second, its steps were unequal. The third is not examined |
-| 20437, 897100357, 897100414 | The run does not end by itself | In the first, the boot proved the end of only some of the host's ranks. The others are not examined |
-| 10330, 10834, 11204, 897100042 | The gap is longer than the checker allows | In the first two the lost ranks led the others by about 10 s, which that bound leaves out. In the third their pace is reckoned too high |
-| 897200067 | A gap names wrong ranks | Not examined |
+**Open.** In about one fresh seed in 500 of `simulation --rebooted`, the gap is longer than the checker allows. In 10330 and 10834 the lost ranks led the others by about 10 s, which that bound leaves out.
+In 11204 their pace is reckoned too high. 30031 and 897100042 are not examined.
 
 **What it deleted.** Salvage's own temporary file, and every segment's second copy in an aggregator's memory.
 

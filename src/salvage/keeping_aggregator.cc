@@ -106,8 +106,11 @@ void KeepingAggregator::take(const net::Address& from, SegmentMessage message) {
   if (!kept_.contains(name) && store::is_called(message.bytes(), name))
     keep(name, [&] { return spill_.hold(std::move(*message.mutable_bytes())); });
   if (kept_.contains(name)) wanted_.erase(name);
-  if (message.kind() == SegmentMessage::PUT && kept_.contains(name))
+  if (message.kind() == SegmentMessage::PUT && kept_.contains(name)) {
+    Kept& kept = kept_.at(name);
+    kept.is_from_its_agent = kept.segment && !kept.segment->head().has_heard();
     store::send(io_, from, store::segment_message(SegmentMessage::HELD, cluster().run, name));
+  }
   if (fetching_.erase(name) > 0) fetch_more();
 }
 
@@ -269,6 +272,8 @@ std::vector<RankRange> KeepingAggregator::sealed_ranks(const std::string* later)
 // would be mixed with segments that lack some ranks, or that have them from an earlier attempt.
 bool KeepingAggregator::may_precede_launch(const std::string& name, int64_t first_opened_ns) const {
   if (first_opened_ns == INT64_MAX) {
+    // An agent sends no rows of rings that it sealed without the clock. This is their launch.
+    if (kept_.at(name).is_from_its_agent) return false;
     // Once steps are settled, the log may have the other ranks' ends.
     const std::vector<RankRange> needed = plan().released() > 0 || takes_earlier_rows_
                                               ? sealed_ranks()

@@ -36,6 +36,7 @@ class KeepingAggregator final : public tree::Aggregator {
     store::SegmentHolders stores{};
     net::Time missed_since = net::kNoDeadline;
     net::Time served_at = net::kAtOnce;
+    bool is_from_its_agent = false;
   };
   // Rows are given anew whenever one of these changes.
   struct Occasion {

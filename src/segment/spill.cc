@@ -34,23 +34,24 @@ class Spill::TemporaryFile : public format::File {
 };
 
 Segment::Shared Spill::hold(std::string bytes) {
-  Segment::Shared in_memory = hold_in_memory(std::move(bytes));
+  const auto held = count_in_memory(std::move(bytes));
+  Segment::Shared in_memory = Segment::of_bytes(held);
   if (bytes_in_memory() <= most_bytes_in_memory_) return in_memory;
   try {
-    return hold_in_file(in_memory->bytes());
+    return hold_in_file(*held);
   } catch (const Error& error) {
     spdlog::warn("sealed rows stay in memory: {}", error.what());
     return in_memory;
   }
 }
 
-Segment::Shared Spill::hold_in_memory(std::string bytes) {
+std::shared_ptr<const std::string> Spill::count_in_memory(std::string bytes) {
   *bytes_in_memory_ += bytes.size();
   const auto free = [count = bytes_in_memory_](const std::string* held) {
     *count -= held->size();
     delete held;
   };
-  return Segment::of_bytes({new std::string(std::move(bytes)), free});
+  return {new std::string(std::move(bytes)), free};
 }
 
 Segment::Shared Spill::hold_in_file(std::string_view bytes) {

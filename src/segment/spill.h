@@ -23,7 +23,7 @@ class Spill {
  private:
   class TemporaryFile;
 
-  Segment::Shared hold_in_memory(std::string bytes);
+  std::shared_ptr<const std::string> count_in_memory(std::string bytes);
   Segment::Shared hold_in_file(std::string_view bytes);
 
   uint64_t most_bytes_in_memory_;

@@ -20,14 +20,18 @@ constexpr net::Time kWaveTime = kHeartbeat / 2;
 void OwnedNodes::follow_plan(Plan::Change change) {
   awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
   if (!change.owners && !change.settled) return;
+  std::map<TreeNode, std::vector<HeardProcess>> cut_anew;
   for (auto& [node, owned] : nodes_) {
     const bool stays = plan_.has_tree() && plan_.tiling() == tiling_ && plan_.owner(node) == self_;
-    if (owned.tile && !(stays && owned.tile->suits(plan_)))
-      spares_.keep(node.index, *std::exchange(owned.tile, std::nullopt));
+    if (!owned.tile || (stays && owned.tile->suits(plan_))) continue;
+    const auto processes = owned.tile->lives().processes();
+    if (stays) cut_anew[node].assign(processes.begin(), processes.end());
+    spares_.keep(node.index, *std::exchange(owned.tile, std::nullopt));
   }
   spares_.follow(plan_, io_.now());
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
+    if (owned.tile && cut_anew.contains(node)) owned.tile->recall_last_words(cut_anew[node]);
     if (owned.tile) owned.tile->release(plan_.released());
     if (owned.tile && plan_.wire().has_opening()) owned.tile->admit_only(plan_.wire().opening());
     owned.answers.forget_steps_below(plan_.released());

@@ -49,6 +49,14 @@ add_test(NAME simulation.segments_seed_57009034 COMMAND simulation --segments --
 add_test(NAME simulation.segments_seed_71004351 COMMAND simulation --segments --seed 71004351)
 add_test(NAME simulation.segments_seed_55008187 COMMAND simulation --segments --seed 55008187)
 add_test(NAME simulation.rough_seed_562204149 COMMAND simulation --rough --seed 562204149)
+foreach(seed 20437 20662 20695 897100357 897100414 897200395)
+  add_test(NAME simulation.rebooted_seed_${seed} COMMAND simulation --rebooted --seed ${seed})
+endforeach()
+# An open bug, in journal/lost-hosts.md. It passes only while it fails in that way.
+if(NOT LAGGARD_SANITIZE)
+  add_test(NAME simulation.open_rebooted_seed_11204 COMMAND simulation --rebooted --seed 11204)
+  set_tests_properties(simulation.open_rebooted_seed_11204 PROPERTIES PASS_REGULAR_EXPRESSION "long after its host")
+endif()
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)

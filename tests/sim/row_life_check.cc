@@ -84,7 +84,7 @@ class RowLifeCheck final : public LifeCheck {
       if (step >= process.steps.size()) continue;
       first_ended = std::min(first_ended, process.steps[step].ended_at);
     }
-    bool is_named = false;
+    bool is_named = gap.more_missing;
     for (const Process& process : evidence_.processes()) {
       if (!names(gap, process.rank)) continue;
       const Host& host = evidence_.host_of(process);
@@ -116,6 +116,10 @@ class RowLifeCheck final : public LifeCheck {
         first_ended = std::min(first_ended, process.steps[step].ended_at);
       is_lacking |= lack == Cause::MISSING || format::is_of_an_end(lack);
       may_have_gone |= may_be_lost(process, step);
+      // The roll speaks for ranks that are proven gone, so the gap may name only their host's
+      // others.
+      is_named |= evidence_.host_of(process).is_proven_gone() && may_be_lost(process, step) &&
+                  names(gap, process.rank);
       if (lack != gap.cause) continue;
       is_true = true;
       is_named |= names(gap, process.rank);

@@ -56,7 +56,8 @@ void list_silences(const TileView& tile, wire::Census& census) {
     if (!is_needed || process.hears_agent(tile.taken_at)) continue;
     Silence silence;
     *silence.mutable_ranks() = format::to_runs({own});
-    if (process.host) silence.set_host(*process.host);
+    if (const auto& host = process.host ? process.host : process.former_host)
+      silence.set_host(*host);
     silence.set_have_ended(process.has_known_end());
     silence.set_recorded(process.recorded);
     silence.set_complete(std::max(process.next_step, process.sealed_steps));

@@ -76,9 +76,10 @@ struct HeardProcess {
 
   // Its agent.
   net::Time heard_at{};
-  int64_t reported_ns = 0;              // When it sent its latest message, on the run's clock.
-  int64_t agent_spoke_ns = 0;           // The same, but never for a segment.
-  bool was_heard_from_segment = false;  // Which is no sign that it still runs.
+  int64_t reported_ns = 0;     // When it sent its latest message, on the run's clock.
+  int64_t agent_spoke_ns = 0;  // The same, but never for a segment.
+  std::shared_ptr<const std::string> former_host;  // As it was heard under an earlier schedule.
+  bool was_heard_from_segment = false;             // Which is no sign that it still runs.
   bool agent_leaves = false;
 
   const wire::Observation& observed() const {

@@ -61,6 +61,7 @@ class TileBuffer {
   // As in TileRanks.
   void admit_only(const wire::Opening& opening) { lives_.admit_only(opening); }
   void take_roll(const format::Roll& roll);
+  void recall_last_words(std::span<const HeardProcess> before) { lives_.recall_last_words(before); }
   void note_sealed(uint32_t place) { lives_.note_sealed(place); }
 
   const TileRanks& lives() const { return lives_; }

@@ -245,6 +245,18 @@ std::shared_ptr<const RegionTable> TileRanks::table_for(const std::string& bytes
   return table;
 }
 
+void TileRanks::recall_last_words(std::span<const HeardProcess> before) {
+  if (!schedule_.by_clock() || before.size() != processes_.size()) return;
+  for (size_t place = 0; place < before.size(); ++place) {
+    const HeardProcess& known = before[place];
+    if (known.state != wire::Rows::RUNNING ||
+        known.agent_spoke_ns <= processes_[place].agent_spoke_ns)
+      continue;
+    processes_[place].agent_spoke_ns = known.agent_spoke_ns;
+    processes_[place].former_host = known.host ? known.host : known.former_host;
+  }
+}
+
 void TileRanks::release(uint64_t step) {
   released_ = step;
   for (HeardProcess& process : processes_) {

@@ -150,6 +150,11 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
         std::max({schedule.steps_at({0, note.until_ns()}), silent.found->recorded(), first_step});
     return last < end ? std::optional(last + 1) : std::nullopt;
   }
+  // A proof that came in ticks counted no steps, so they may have got as far as any.
+  if (note.pace() == 0 && note.age_ns() == 0 && silent.found->recorded() == 0) {
+    note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(order.recorded).own_steps));
+    note.set_pace(1);
+  }
   uint64_t step = schedule.steps_at({note.own_steps(), 0});
   const int64_t usual_ns = usual_step_ns(note, order);
   if (step < first_step && usual_ns > 0) {  // Those were given up before the proof came.
@@ -162,9 +167,11 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
   for (step = std::max(step, first_step); step < end; ++step) {
     const auto& found = census.steps(static_cast<int>(step - first_step));
     const int64_t length_ns = least_length_ns(found, step, usual_ns, note);
-    note.set_doubt_ns(note.doubt_ns() - length_ns);
+    note.set_doubt_ns(std::max<int64_t>(note.doubt_ns() - length_ns, 0));
     if (note.age_ns() > 0) note.set_age_ns(note.age_ns() + length_ns);  // As own_steps grows.
-    if (note.doubt_ns() < 0) return step + 1;
+    // Much of a long step may have passed before their last word, and ticks count no steps.
+    const bool ended_while_they_lived = found.end_ns() > 0 && found.end_ns() <= note.until_ns();
+    if (note.doubt_ns() == 0 && !ended_while_they_lived) return step + 1;
   }
   note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(end).own_steps));
   return std::nullopt;
