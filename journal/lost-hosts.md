@@ -52,15 +52,18 @@ Rows that `close` went without stay on the stores, within that cap, since the ho
 | The same, if Slurm says so | | 554 |
 | The same, if it has rebooted 5 s later | | 500 |
 | Sealed rows on each store, with a budget of 10 MB | 102 MB, not shown | 31 MB, shown by `runs` |
-| An aggregator of 520 ranks, with 2.3 GB sealed | 1.5 GB | 495 to 544 MB |
+| An aggregator of 520 ranks, with 2.3 GB sealed | 1.5 GB | 455 MB |
 
-That aggregator takes 115 MB without a loss. Of the rest, 190 MB pass while it reads one host's file.
+That aggregator takes 115 MB without a loss. It reads one host's file at a time, which is 95 MB here. It has not been measured at 8,192 ranks.
 
 **Found by fresh seeds.** A long step that was under way at the last word counted in full against the doubt, and a proof that came in ticks counted no steps. Both stored a rank as absent from
 a step that it had recorded. A leaf that cut its tile anew forgot the host's last word, so a boot proved nothing and the run did not end. Each has a seed among the tests.
 
 **Open.** In about one fresh seed in 500 of `simulation --rebooted`, the gap is longer than the checker allows. In 10330 and 10834 the lost ranks led the others by about 10 s, which that bound leaves out.
 In 11204 their pace is reckoned too high. 30031 and 897100042 are not examined.
+
+A host that had sent no unsaved row leaves no heard segment, and while saving waits no record notes its silence. After the job, `close --gone` then knows neither its name nor its last word, and
+`--gone-ranks` gives up every step. The root should save a record of no steps once a host has been silent for some seconds. That would also let a boot prove its end after a leaf has moved.
 
 **What it deleted.** Salvage's own temporary file, and every segment's second copy in an aggregator's memory.
 

@@ -170,7 +170,9 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
     note.set_doubt_ns(std::max<int64_t>(note.doubt_ns() - length_ns, 0));
     if (note.age_ns() > 0) note.set_age_ns(note.age_ns() + length_ns);  // As own_steps grows.
     // Much of a long step may have passed before their last word, and ticks count no steps.
-    const bool ended_while_they_lived = found.end_ns() > 0 && found.end_ns() <= note.until_ns();
+    // Without that word, until_ns is only the time of the proof.
+    const bool ended_while_they_lived =
+        note.heard_ns() != 0 && found.end_ns() > 0 && found.end_ns() <= note.until_ns();
     if (note.doubt_ns() == 0 && !ended_while_they_lived) return step + 1;
   }
   note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(end).own_steps));

@@ -10,7 +10,7 @@ import shlex
 from pathlib import Path
 
 from lib.lost_host import STEPS, STEPS_A_SECOND, Job
-from lib.stress import CONTROL, LAGGARD, gaps, main, sh
+from lib.stress import CONTROL, LAGGARD, gaps, main, require, sh
 
 
 def test():
@@ -18,6 +18,7 @@ def test():
     if CONTROL:
         job.said()
         return not gaps("job.lag"), f"expected no gap; came {gaps('job.lag')}"
+    require(lambda: job.step() >= 105, 30, "the middle of a block")  # Only unsaved rows tell `close` of the host.
     job.lose_host()
     right, line = job.judge("job.lag", "missing", STEPS, 0)
     if not right:

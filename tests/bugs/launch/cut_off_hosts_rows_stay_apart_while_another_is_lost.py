@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A host that is cut off before its rank starts keeps its rows apart, and nothing takes them if another host is lost.
 
-Trigger: five hosts. One is cut off just before its rank starts. Another is lost 12 s later, as `close` is told.
-Neither has a store. CONTROL=1 cuts the first off only after its rank has started.
+Trigger: six hosts. One is cut off just before its rank starts. Another is lost 12 s later, as `close` is told.
+That one has no store. CONTROL=1 cuts the first off only after its rank has started.
 """
 import re
 import signal
@@ -16,29 +16,31 @@ STEPS = 300
 def scenario(site):
     cut = "ip link set n0 nomaster"
     Path("job").write_text(f"""
-        export WORLD_SIZE=5 COUNTS=$PWD/count
+        export WORLD_SIZE=6 COUNTS=$PWD/count
         sleep 4
         {"" if CONTROL else cut}
-        sh on n0 RANK=1 WORLD_SIZE=5 ./stepper {STEPS} 100 &
-        sh on n2 RANK=2 WORLD_SIZE=5 COUNTS=$COUNTS ./stepper {STEPS} 100 &
-        sh on n1 RANK=3 WORLD_SIZE=5 ./stepper {STEPS} 100 &
-        sh on n3 RANK=4 WORLD_SIZE=5 ./stepper {STEPS} 100 &
+        sh on n0 RANK=1 WORLD_SIZE=6 ./stepper {STEPS} 100 &
+        sh on n2 RANK=2 WORLD_SIZE=6 COUNTS=$COUNTS ./stepper {STEPS} 100 &
+        sh on n1 RANK=3 WORLD_SIZE=6 ./stepper {STEPS} 100 &
+        sh on n3 RANK=4 WORLD_SIZE=6 ./stepper {STEPS} 100 &
+        sh on n4 RANK=5 WORLD_SIZE=6 ./stepper {STEPS} 100 &
         RANK=0 ./stepper {STEPS} 100 &
         sleep 3
         {cut}
         wait""")
     job = site.start(f"$L run --no-mpi --out t.lag {site.reach_hosts()} -- sh job")
     need(until(lambda: site.whole_steps("count", 1) >= 120, 60), "the ranks did not run")
-    site.must("ip link set n2 nomaster")
+    lost = next(host for host in site.hosts[1:] if not set(site.on(host)) & set(site.roles("store")))
+    site.must(f"ip link set {lost} nomaster")
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        send([*site.on("n2"), int(Path("/run/n2.pid").read_text())], number)
+        send([*site.on(lost), int(Path(f"/run/{lost}.pid").read_text())], number)
     job.wait(150)
     said = Path("said").read_text()
     close = re.search(r"laggard (close .*) \S+", said)
     need(close, f"no command was printed: {said}")
-    print(said, site.sh(f"$L {close[1]} whole.lag --gone n2")[1])
+    print(said, site.sh(f"$L {close[1]} whole.lag --gone {lost}")[1])
     saved = site.saved("whole.lag")
     return saved >= STEPS - 50, f"expected all but 50 of {STEPS} steps; came {saved}"
 
 
-main(scenario, hosts=4)
+main(scenario, hosts=5)
