@@ -62,8 +62,8 @@ a step that it had recorded. A leaf that cut its tile anew forgot the host's las
 **Open.** In about one fresh seed in 500 of `simulation --rebooted`, the gap is longer than the checker allows. In 10330 and 10834 the lost ranks led the others by about 10 s, which that bound leaves out.
 In 11204 their pace is reckoned too high. 30031 and 897100042 are not examined.
 
-A host that had sent no unsaved row leaves no heard segment, and while saving waits no record notes its silence. After the job, `close --gone` then knows neither its name nor its last word, and
-`--gone-ranks` gives up every step. The root should save a record of no steps once a host has been silent for some seconds. That would also let a boot prove its end after a leaf has moved.
+About as often the run does not end by itself: 40408, 41155, 41391 and 41824. In the first the boot proved nothing, after ticks had changed back to steps. The others are not examined.
+And [a host with no unsaved row](bugs/host_lost_with_no_unsaved_row_is_unknown_to_close.md) is unknown to `close`.
 
 **What it deleted.** Salvage's own temporary file, and every segment's second copy in an aggregator's memory.
 

@@ -52,10 +52,12 @@ add_test(NAME simulation.rough_seed_562204149 COMMAND simulation --rough --seed 
 foreach(seed 20437 20662 20695 897100357 897100414 897200395)
   add_test(NAME simulation.rebooted_seed_${seed} COMMAND simulation --rebooted --seed ${seed})
 endforeach()
-# An open bug, in journal/lost-hosts.md. It passes only while it fails in that way.
+# Open bugs, in journal/lost-hosts.md. Each passes only while it fails in that way.
 if(NOT LAGGARD_SANITIZE)
   add_test(NAME simulation.open_rebooted_seed_11204 COMMAND simulation --rebooted --seed 11204)
   set_tests_properties(simulation.open_rebooted_seed_11204 PROPERTIES PASS_REGULAR_EXPRESSION "long after its host")
+  add_test(NAME simulation.open_rebooted_seed_40408 COMMAND simulation --rebooted --seed 40408)
+  set_tests_properties(simulation.open_rebooted_seed_40408 PROPERTIES PASS_REGULAR_EXPRESSION "does not end")
 endif()
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.

@@ -12,10 +12,10 @@ CLUSTER = ["--cluster", "job.work/cluster.json"]
 
 
 class Job:
-    def __init__(self):
+    def __init__(self, lost_phases=f"50:{STEPS}"):
         self.hosts = network("head", "s0", "s1", "s2", "n0", "lost")
         self.process = run(self.hosts, "job", {"n0": f"processes 0 16 20 40 50:{STEPS}",
-                                               "lost": f"processes 16 4 20 40 50:{STEPS}"}, ["s0", "s1", "s2"])
+                                               "lost": f"processes 16 4 20 40 {lost_phases}"}, ["s0", "s1", "s2"])
         require(lambda: self.hosts["lost"].processes("processes"), 30, "the ranks")
         self.began = time.monotonic()
         require(lambda: self.hosts["head"].lines("windows", *CLUSTER), 30, "a saved block")
