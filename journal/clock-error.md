@@ -31,7 +31,8 @@ It deleted the checkers' excuses for a run's length and for the times of deaths.
 
 - Two clocks cannot be related while all who know the first are silent. The shift is then marked, and not mended.
 - A leap goes unseen if every host that was told before it has already gone. Linux's steady clock does not leap. `simulation --segments --seed 873100213` was one: 15.7 s became 17.5 s.
-- Rings without ticks take the clock anew at each look, and keep no error. A link that is always slow dates their start that much too early.
+- A death that is saved before an error is known does not allow for it, and a root may vouch for a stale reading. [A patch](../experiments/clock-error-in-readers) mends the four known seeds, but has had no other test.
+- A link that is always slow dates the start of a ring without ticks that much too early, since such a ring keeps only leaps as its error.
 
 ## What it costs
 

@@ -37,6 +37,8 @@ It deleted `has_time_without_rows`, the choice of which running ranks to seal, `
 | No word from any handler, so it was a signal | | Rejected. A bare `exit_group`, or an `exec`, looks the same |
 | Wrapping `quick_exit` too | | Not built. It has two versions in glibc, and the kernel covers it |
 
+I first took every status of zero for a finish. But a watchdog that ends a hang with `_exit(0)` then left a finished run, and the hang became an overload. So inside a region that status counts as unknown.
+
 An agent that starts just after an end has no handle, while the host's witness has one and looks only twice a second. `tests/faults`' `dying_processes@414` showed that race. A witness now marks
 the rings that it watches, and a reader that finds the mark waits for its word, for 0.9 s in all.
 

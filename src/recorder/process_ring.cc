@@ -261,8 +261,10 @@ class ProcessRing final : public Ring {
       process_->await_other_watcher([this] { return ring_->status != kWatched; });
     replace_status(kWatched, 0);
     if (ring_->status == RingHeader::kFailed) return ProcessState::kDied;
-    // Only a sound record of where it ended lets all after that count as zero.
-    const bool has_finished = ring_->status == RingHeader::kExitedWell && pieces_.has_sound_start();
+    // Only a sound record of where it ended lets all after that count as zero. Inside a region,
+    // status zero proves no finish: a watchdog may have cut a hang short with it.
+    const bool has_finished = ring_->status == RingHeader::kExitedWell &&
+                              pieces_.has_sound_start() && innermost_region() >= names_.regions();
     return has_finished ? ProcessState::kFinished : ProcessState::kEnded;
   }
 
@@ -464,9 +466,12 @@ class ProcessRing final : public Ring {
     return pieces_.ends_in_damage(pieces_.tail()) ? 0 : pieces_.steps();
   }
 
+  uint16_t innermost_region() const {
+    return ring_->open.stack[std::min(ring_->open.depth, OpenPiece::kMaxDepth)].region;
+  }
+
   void locate(RingStatus& status) const {
-    const OpenPiece& open = ring_->open;
-    const uint16_t region = open.stack[std::min(open.depth, OpenPiece::kMaxDepth)].region;
+    const uint16_t region = innermost_region();
     if (region < names_.regions()) status.open_region = region;
     status.open_for_ns = std::max<int64_t>(seen_ns() - pieces_.last_call_ns(), 0);
   }
