@@ -55,6 +55,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
+- [launches_in_a_long_outage_get_no_trace](launches_in_a_long_outage_get_no_trace.md): Quick launches that end in a long outage can get no trace, though their rows are kept.
 
 ## Saved data: stores, `close` and salvage
 

@@ -15,7 +15,8 @@ LAUNCHES = 50 if CONTROL else 500
 def scenario(site):
     script = f"seq {LAUNCHES} | xargs -P4 -I@ ./stepper 3 5"
     status, said = site.sh(f"ulimit -n 1024; $L run --out t.lag -- sh -c '{script}'")
-    need(status == 0, said)
+    print(said)
+    need(status == 0, "`run` failed")
     until(lambda: not site.roles("run", "host"), 300)
     whole = sum(site.saved(path) == 3 for path in Path().glob("t*.lag"))
     return whole == LAUNCHES, f"expected {LAUNCHES} whole traces; came {whole}"
