@@ -60,7 +60,7 @@ std::string clause(const Whereabouts& some, bool is_replayed, std::span<const Ta
       return fmt::format("{} {} called {}", ranks, verb("has", "have"), printable(some.region));
     case State::kDead:
     case State::kEnded: {
-      const std::string who = fmt::format(
+      std::string who = fmt::format(
           "{} {}", ranks,
           verb_of(some.state == State::kDead ? ProcessState::kDied : ProcessState::kEnded));
       if (is_replayed) return who;
