@@ -232,8 +232,10 @@ def test_a_run_that_outlives_a_rank_is_not_held_up(laggard, page, wait_until):
     ranks = f"for rank in 0 1; do PMI_SIZE=2 PMI_RANK=$rank '{BUILD}/stepper' 99999 20 & echo $! >pid.$rank; done; wait"
     run = laggard.start("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", ranks)
     wait_until(lambda: steps_done(laggard.folder, 2) > 0)
-    os.kill(int((laggard.folder / "pid.1").read_text()), signal.SIGKILL)
     cluster = ["--cluster", laggard.folder / "work" / "cluster.json"]
+    # The kernel tells a signal only to a tracer that has found the process, as it has once a step is saved.
+    wait_until(lambda: any(info["saved_steps"] for info in laggard.json("info", *cluster, status=None)))
+    os.kill(int((laggard.folder / "pid.1").read_text()), signal.SIGKILL)
     wait_until(lambda: "Left early" in laggard("info", *cluster, status=None).stdout)
     with serving(laggard, "view", *cluster) as viewer:
         # By then the root has been asked where the processes are.
