@@ -101,6 +101,17 @@ class RowLifeCheck final : public LifeCheck {
             "step {} is a gap though its lost host had sent it", step);
   }
 
+  // The roll speaks for ranks that are proven gone, so a gap may name only their host's others.
+  bool names_a_lost_neighbour(const query::Gap& gap, const Process& process, uint64_t step) const {
+    const Host& host = evidence_.host_of(process);
+    if (!host.is_proven_gone()) return false;
+    for (const Process& other : evidence_.processes()) {
+      if (&evidence_.host_of(other) == &host && may_be_lost(other, step) && names(gap, other.rank))
+        return true;
+    }
+    return false;
+  }
+
   void check_gap(uint64_t step, const query::Gap& gap) const {
     const Scenario& scenario = evidence_.scenario;
     if (gap.cause == Cause::BUDGET) {
@@ -116,13 +127,9 @@ class RowLifeCheck final : public LifeCheck {
         first_ended = std::min(first_ended, process.steps[step].ended_at);
       is_lacking |= lack == Cause::MISSING || format::is_of_an_end(lack);
       may_have_gone |= may_be_lost(process, step);
-      // The roll speaks for ranks that are proven gone, so the gap may name only their host's
-      // others.
-      is_named |= evidence_.host_of(process).is_proven_gone() && may_be_lost(process, step) &&
-                  names(gap, process.rank);
       if (lack != gap.cause) continue;
       is_true = true;
-      is_named |= names(gap, process.rank);
+      is_named |= names(gap, process.rank) || names_a_lost_neighbour(gap, process, step);
     }
     require(!gap.missing.empty() && (!is_true || is_named), "the gap at step {} names wrong ranks",
             step);
