@@ -49,3 +49,16 @@ files compile more slowly for that; on other files such a header had saved 19%.
 
 With empty caches a failing test shows later, since the linters now come first. The sanitized suite has 21 workers on 32
 cores where it had 8 on 12, which is the same share of a core but more load on the disk.
+
+## The first runs with the caches
+
+No whole run has been timed yet. These are its stages, on 32 cores unless a row says otherwise, with the old costs.
+
+| Stage | Minutes |
+|---|---|
+| Builds and linters with nearly empty caches, beside other work | 24.7, and 593 of processor time |
+| The tests, on 28 cores | 20.9 |
+| The sanitized suite, beside clang-tidy | About 11 |
+
+So a run with empty caches takes over 50 minutes and a warm one over 30, where 45 and 25 were wanted. The next steps are
+to measure the costs again, and to shorten the sanitized suite, whose two browsers run on alone at its end.

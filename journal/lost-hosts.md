@@ -69,3 +69,8 @@ And [a host with no unsaved row](bugs/host_lost_with_no_unsaved_row_is_unknown_t
 
 **What it costs.** A census lists silent ranks, which is nothing in a calm run. A proof takes up to two records without steps. After it, the ledger's sum of rings is taken on trust once.
 An aggregator needs room in `/tmp` for its ranks' sealed rows, and if that is full they stay in memory, since they may be the only copy.
+
+## Seen later
+
+`salvage/aggregator_holds_all_sealed_rows` allows 500 MB. With the last change to the aggregator's memory it took 455 MB
+once and 501 MB in CI, so that change did not remove the cause. The limit is unchanged, and the script is listed as open.

@@ -54,3 +54,9 @@ hosts, which a link to the stores does not show.
 
 A processor that is too slow is not looked for, and neither is a thin path between two particular hosts. With long-lived stores of release 1.4, or
 on a single host, no link can be measured.
+
+## Seen later
+
+`failover/equally_slow_aggregators_trade_tiles` failed in the second of two runs of CI. After 45 s on equally thin links,
+`status` found the run without a root. The trace had no gap. We do not know whether the root had stepped down, had been
+displaced, or only did not answer in time. The script is unchanged, and is listed as open.
