@@ -118,6 +118,11 @@ class Ring {
   virtual void release(uint64_t step) = 0;
   // Since the process began, by place in RingStatus::regions. Empty if it does not count them.
   virtual std::vector<RegionCalls> calls() { return {}; }
+  // Its calls, bytes and partners so far, as a serialized format::OwnTraffic. Empty if it has none.
+  // Call status() first.
+  virtual std::string traffic() { return {}; }
+  // Whether it has stated partners since that was last called.
+  virtual bool has_new_partners() { return false; }
   // Each region's time since the released steps, up to now, by place in RingStatus::regions. It
   // reads all that the ring holds. Empty for a process that has ended.
   virtual std::vector<int64_t> unreleased_time() { return {}; }
