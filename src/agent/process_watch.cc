@@ -25,6 +25,8 @@ constexpr double kFading = 0.99;
 constexpr net::Time kLeastAbsence = 3 * kBeat;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
+// More than the lines that a hung process may go on printing in some seconds.
+constexpr uint64_t kBytesOfAFile = 64 << 10;
 
 bool is_interval(net::Time lost, net::Time length) {
   return lost >= kLeastLoss && lost * kMostTimePerLoss >= std::min(length, 2 * kBeat);
@@ -51,7 +53,17 @@ void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time n
   } else if ((reads_counts || stopped_ || absence >= kLeastAbsence) &&
              now - sampled_at_ >= kSamplePause) {
     sample(status, absence, now);
+    watch_files(status, now);
   }
+}
+
+// That tells a checkpoint from a hang, even in a region where the program never wrote one before.
+void ProcessWatch::watch_files(const RingStatus& status, net::Time now) {
+  const net::Time silence(status.open_for_ns);
+  if (fell_silent_ && now - silence > fell_silent_->first) fell_silent_.reset();
+  moves_bytes_ = fell_silent_ &&
+                 (moves_bytes_ || counts_->bytes_moved() >= fell_silent_->second + kBytesOfAFile);
+  if (!fell_silent_ && silence >= kBeat) fell_silent_ = {now, counts_->bytes_moved()};
 }
 
 bool ProcessWatch::is_suspect(const RingStatus& status) const {
@@ -174,6 +186,7 @@ void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool le
   batch.set_open_for_ms(stay / 1ms);
   if (status.open_region >= 0) batch.set_open_region(status.open_region);
   batch.set_stopped(stopped_);
+  batch.set_moves_bytes(moves_bytes_);
 
   std::erase_if(intervals_, [&](const auto& interval) {
     return interval.first_step() + interval.steps() <= released;

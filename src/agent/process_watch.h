@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "agent/scheduler_counts.h"
@@ -45,6 +46,7 @@ class ProcessWatch {
   void sample(const RingStatus& status, net::Time absence, net::Time now);
   net::Time suspension(const SchedulerCounts::Sample& sample, net::Time length,
                        net::Time absence) const;
+  void watch_files(const RingStatus& status, net::Time now);
   bool is_unusually_quiet(const RingStatus& status) const;
   bool finds_stop(const SchedulerCounts::Sample& sample, const RingStatus& status,
                   net::Time length);
@@ -69,6 +71,10 @@ class ProcessWatch {
   bool stopped_ = false;
   bool has_lost_time_ = false;
   bool ended_ = false;
+  // While it makes no call for seconds: when that was first seen, and the bytes it had moved by
+  // then.
+  std::optional<std::pair<net::Time, uint64_t>> fell_silent_;
+  bool moves_bytes_ = false;
   uint64_t steps_ = 0;
   uint64_t steps_before_ = 0;  // At the look before.
   net::Time stepped_at_{};

@@ -90,4 +90,12 @@ bool SchedulerCounts::is_stopped() const {
   return bracket != std::string::npos && (text[bracket + 2] == 'T' || text[bracket + 2] == 't');
 }
 
+// The file begins with the lines "rchar: N" and "wchar: N".
+uint64_t SchedulerCounts::bytes_moved() const {
+  std::string name;
+  uint64_t read = 0, written = 0;
+  std::ifstream(folder_ / "io") >> name >> read >> name >> written;
+  return read + written;
+}
+
 }  // namespace laggard::tree

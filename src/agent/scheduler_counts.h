@@ -28,6 +28,8 @@ class SchedulerCounts {
   // The cores on which the busy threads may run, if they are fewer than those. Otherwise zero.
   uint32_t scarce_cores() const { return cores_ < busy_threads() ? cores_ : 0; }
   bool is_stopped() const;
+  // All that the process has read and written so far. Zero if that cannot be read.
+  uint64_t bytes_moved() const;
 
  private:
   struct Thread {

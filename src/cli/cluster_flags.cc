@@ -2,13 +2,15 @@
 
 #include <set>
 
+#include "launch/live_runs.h"
 #include "model/error.h"
 
 namespace laggard::cli {
 
 void ClusterFlags::add_to(CLI::App& app) {
   const Section section(app, "Cluster");
-  add_value(app, "--cluster", "FILE", file_, "The cluster file; the flags below override it");
+  add_value(app, "--cluster", "FILE", file_,
+            "The cluster file, or a live run's folder or job number; the flags below override it");
   add_list(app, "--stores", "A,B,C", flags_.stores, "The three stores, as host:port");
   add_list(app, "--aggregators", "A,...", flags_.aggregators,
            "The run's aggregators, as host:port");
@@ -21,7 +23,15 @@ void ClusterFlags::add_to(CLI::App& app) {
   app.add_option("--own-rack", flags_.own_rack)->group("");
 }
 
+void ClusterFlags::add_live_run_to(CLI::App& app) {
+  add_to(app);
+  app.add_option("RUN", file_, "A live run's job number, or the folder that will hold its trace")
+      ->type_name("")
+      ->excludes("--cluster");
+}
+
 net::Cluster ClusterFlags::cluster() const {
+  if (!file_.empty()) file_ = launch::find_cluster_file(file_);
   net::Cluster cluster = file_.empty() ? net::Cluster{} : net::read_cluster_file(file_);
   if (!flags_.stores.empty()) {
     cluster.stores = flags_.stores;

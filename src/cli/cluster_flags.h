@@ -13,6 +13,8 @@ class ClusterFlags {
  public:
   // Adds --cluster, --stores, --aggregators, --secret-file and --run. They must outlive parsing.
   void add_to(CLI::App& app);
+  // The same, with an argument that stands for --cluster.
+  void add_live_run_to(CLI::App& app);
 
   bool given() const { return !file_.empty() || !flags_.stores.empty(); }
   const std::string& run() const { return flags_.run; }
@@ -24,7 +26,7 @@ class ClusterFlags {
   net::Cluster cluster_with_run() const;
 
  private:
-  std::filesystem::path file_;
+  mutable std::filesystem::path file_;  // As the user gave it, until cluster() has found the file.
   net::Cluster flags_;
 };
 

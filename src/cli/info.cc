@@ -6,6 +6,7 @@
 #include "cli/trace_flags.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/alerts.h"
 #include "query/describe.h"
 #include "query/endings.h"
 #include "query/origins.h"
@@ -132,6 +133,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
     line(query::deaths_title(trace), deaths);
   if (const std::string tails = query::tails_text(trace.endings()); !tails.empty())
     line("Tails", tails);
+  for (const format::Alert& alert : trace.alerts()) line("Alert", query::alert_story(alert));
   if (!trace.hang_note().empty())
     line("In a hang", "when last noted, since the last saved step, " +
                           query::tails_text({.tails = trace.hang_note()}));

@@ -1,4 +1,6 @@
 // laggard run: traces an application.
+#include <sys/stat.h>
+
 #include <climits>
 #include <regex>
 
@@ -194,6 +196,10 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--sum-steps", 1, 1'000'000'000, flags.sum_steps,
              "Record this many short steps as one")
       ->type_name("K");
+  add_value(app, "--on-alert", "COMMAND", flags.tracer.on_alert,
+            "Run this in sh for each hang, slowdown and recovery, with a line of JSON as its input")
+      ->group("Alerts");
+  umask(flags.tracer.file_mask = umask(0));
   const Section section(app, "Cluster");
   add_value(app, "--interface", "NAME", flags.tracer.host.interface,
             "The network between hosts, such as ib0");
@@ -205,6 +211,7 @@ void define(CLI::App& app, Flags& flags) {
       "Examples:\n"
       "  laggard run -- mpirun -n 64 ./app input.nml\n"
       "  laggard run --out run.lag --mpi-step MPI_Allreduce -- srun ./app\n"
+      "  laggard run --hang-after 5min --on-alert ./cancel-if-hung -- srun ./app\n"
       "  laggard run --cluster stores.json --run tide-7 -- srun ./app");
 }
 

@@ -1,45 +1,17 @@
 #include "cli/run_flags.h"
 
-#include <cmath>
-#include <regex>
-
+#include "cli/amounts.h"
 #include "model/limits.h"
 
 namespace laggard::cli {
+
 namespace {
 
-using Units = std::map<std::string, double>;
-
-// Turns a decimal number with one of `units` into a whole number from `least` to `most`.
-CLI::Validator amount(const Units& units, double least, double most, const char* wanted) {
-  const auto check = [=](std::string& text) -> std::string {
-    static const std::regex form(R"((\d{1,20}(?:\.\d{1,20})?(?:e-?\d{1,2})?) ?([a-z%]*))");
-    const std::string lower = CLI::detail::to_lower(text);
-    std::smatch parts;
-    if (std::regex_match(lower, parts, form) && units.contains(parts[2])) {
-      const double number = std::round(std::stod(parts[1]) * units.at(parts[2]));
-      if (number >= least && number <= most) {
-        text = fmt::format("{:.0f}", number);
-        return {};
-      }
-    }
-    return fmt::format("'{}' is not {}", text, wanted);
-  };
-  return {check, ""};
-}
-
-CLI::Validator byte_size() {
-  Units units = {{"", 1}, {"b", 1}};
-  int power = 0;
-  for (const std::string prefix : {"k", "m", "g", "t"}) {
-    units[prefix] = units[prefix + "b"] = std::pow(1000, ++power);
-    units[prefix + "ib"] = std::pow(1024, power);
-  }
-  return amount(units, 1, 1e15, "a size such as 500MB or 2GB");
-}
-
-CLI::Validator share_in_ppm(double most, const char* wanted) {
-  return amount({{"", 1e6}, {"%", 1e4}}, 1, most, wanted);
+// Of two transforms, CLI11 applies the later one first.
+std::string with_usual_unit(const std::string& time) {
+  if (time.ends_with('m')) return time + "in";
+  return !time.empty() && time.find_first_not_of("0123456789.") == std::string::npos ? time + 's'
+                                                                                     : time;
 }
 
 }  // namespace
@@ -71,6 +43,11 @@ void add_run_flags(CLI::App& app, tree::RunSettings& settings) {
              "Ranks in a tile [1024, or 2048 from 32768 ranks up]");
   add_number(app, "--fan-in", 2, 4096, settings.fan_in,
              "Children of an inner node [16, or 8 with those larger tiles]");
+  add_value(app, "--hang-after", "TIME", settings.hang_after_seconds,
+            "Tell of no hang that is shorter than this, such as 90s or 5min [10s]")
+      ->transform(span_in_seconds())
+      ->transform(with_usual_unit)
+      ->group("Alerts");
   // `replay` passes these to its aggregators.
   app.add_flag("--no-clock", settings.no_clock)->group("");
   app.add_flag("--no-hosts", settings.no_hosts)->group("");

@@ -5,11 +5,13 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/metrics.h"
 #include "cli/window_printer.h"
 #include "format/file.h"
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/alerts.h"
 #include "query/trace.h"
 #include "query/whereabouts.h"
 #include "store/client.h"
@@ -23,15 +25,22 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// Of --check. Every command fails with 1, and with 2 for bad usage.
+constexpr int kHangs = 3;
+constexpr int kIsSlow = 4;
+
 struct Flags {
   ClusterFlags cluster;
   bool json = false;
+  bool check = false;
+  bool prometheus = false;
 };
 
 // One look at the cluster, as lines for people and as fields for programs.
 struct Status {
   std::string text;
   Json json = Json::object();
+  std::optional<format::Alerts> alerts;  // Of a run that goes on.
   bool can_read = true;
   bool can_save = true;
   bool lacks_run = false;  // That is then why nothing is saved, unless the stores fail too.
@@ -148,8 +157,9 @@ void add_progress(Status& status, const tree::wire::Status& root, const tree::Pl
 
 // Stores that seem sound may still fail to give the log, and all else must be told all the same.
 void add_detail(Status& status, const net::Cluster& cluster) try {
-  const std::string given_up =
-      analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
+  const query::Trace trace(store::open_live_log(cluster, cluster.run));
+  if (!status.alerts && !trace.ended()) status.alerts = trace.alerts();
+  const std::string given_up = analysis::describe_lost_detail(trace);
   status.json["given_up"] = given_up;
   status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
 } catch (const Error& error) {
@@ -187,6 +197,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     status.say("run", "{} {} {}", printable(cluster.run), ended ? "has" : "is", state);
   }
   if (root && !ended) {
+    status.alerts = root->status().alerts();
     tree::Plan plan(cluster.aggregators.size());
     plan.learn(root->plan());
     add_aggregators(status, cluster, plan);
@@ -207,6 +218,20 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     add_detail(status, cluster);
   }
   status.can_save = ended ? status.can_read : status.can_save && (root || unasked_root);
+}
+
+// Returns the status of --check, or zero if none is open.
+int add_open_alerts(Status& status) {
+  if (!status.alerts) return 0;
+  int verdict = 0;
+  status.json["alerts"] = Json::array();
+  for (const format::Alert& alert : *status.alerts) {
+    if (!format::is_open(alert) || !format::fits(alert, kMaxRanks)) continue;
+    status.json["alerts"].push_back(query::describe_alert(alert));
+    status.say("alert", "{}", query::alert_text(alert));
+    verdict = verdict == kHangs || alert.kind() == format::Alert::HANG ? kHangs : kIsSlow;
+  }
+  return verdict;
 }
 
 void add_open_runs(Status& status, const store::Health& found) {
@@ -237,9 +262,13 @@ void add_written_run(Status& status, const net::Cluster& cluster) {
 
 int show(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
+  if (flags.check && cluster.run.empty()) throw Error("--check is of one run: give --run");
+  // Scripts ask again and again, which must not keep a large run from resting.
+  using News = tree::RootContact::News;
+  const News news = flags.check || flags.prometheus ? News::kAsKnown : News::kFresh;
   auto root = std::async(std::launch::async, [&]() -> std::optional<tree::wire::Message> {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
-    return tree::RootContact(cluster).ask(tree::RootContact::News::kFresh);
+    return tree::RootContact(cluster).ask(news);
   });
   const store::Health found = store::check_health(
       cluster, store::Look::kThorough,
@@ -254,17 +283,24 @@ int show(const Flags& flags) {
   } else {
     add_run(status, cluster, found.run(cluster.run), root.get());
   }
+  const int verdict = add_open_alerts(status);
   status.json["can_save"] = status.can_save;
   if (status.lacks_run ? !found.can_save() : !status.can_save)
     status.say("saving", "is not possible at present; rows wait in the rings");
+  if (flags.prometheus) status.text = to_prometheus(status.json);
   fmt::print("{}", flags.json ? status.json.dump() + '\n' : status.text);
+  if (flags.check && verdict != 0) return verdict;
   return status.can_save ? 0 : 1;
 }
 
 void define(CLI::App& app, Flags& flags) {
   app.add_flag("--json", flags.json, "Print one JSON object");
-  flags.cluster.add_to(app);
-  app.footer("Example:\n  laggard status --cluster cluster.json");
+  app.add_flag("--prometheus", flags.prometheus, "Print metrics in Prometheus's text format")
+      ->excludes("--json");
+  app.add_flag("--check", flags.check, "Exit with 3 while the job hangs, and 4 during a slowdown");
+  flags.cluster.add_live_run_to(app);
+  app.footer(
+      "Examples:\n  laggard status --check 4211873\n  laggard status --cluster cluster.json");
 }
 
 const Command kStatus(Topic::kOperate, "status", "Show a cluster's health and its run's progress",

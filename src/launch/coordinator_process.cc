@@ -78,6 +78,8 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   job.set_pid(application.pid);
   if (left) job.set_seconds_left(settings.expected_seconds);
   job.set_lifeline(options.lifeline);
+  job.set_on_alert(options.on_alert);
+  job.set_file_mask(options.file_mask);
   notes.add(note);
   return job;
 }
@@ -103,9 +105,10 @@ class CoordinatorProcess {
                                                             : options.launcher_for(hosts);
             },
             own_host_command(options.host), launcher_log_),
-        coordinator_(
-            loop_, platform_,
-            coordinator_options(note_job(options, prepared, job.application, notes), notes)) {
+        on_alert_(options.on_alert, options.file_mask),
+        coordinator_(loop_, platform_,
+                     coordinator_options(note_job(options, prepared, job.application, notes), notes,
+                                         on_alert_)) {
     platform_.writer().keep_within(folder_.path);
     if (job.terminated) coordinator_.on_stop_request();
   }
@@ -119,6 +122,7 @@ class CoordinatorProcess {
       }
       end_watch_.tend(coordinator_);
       node_watch_.tend(coordinator_, loop_.now());
+      on_alert_.tend();
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
@@ -132,6 +136,7 @@ class CoordinatorProcess {
       chores();
       platform_.tend();
     }
+    on_alert_.finish();
     if (is_hopeless) return platform_.flush(coordinator_);
     if (!ended_at) say("the job has had SIGTERM, so tracing has ended, though the command goes on");
     // The user hears first, because a host that hangs is slow to leave and `run` may not wait.
@@ -384,6 +389,7 @@ class CoordinatorProcess {
   HostPlatform platform_;
   const fs::path launcher_log_;
   Launchers launchers_;
+  AlertCommand on_alert_;
   Coordinator coordinator_;
   EndWatch end_watch_;
   NodeWatch node_watch_;

@@ -23,6 +23,8 @@ struct TracerOptions {
   std::vector<HostLauncher> launchers_of_parts;
   net::Address lifeline;  // Empty for this host alone.
   std::string advice_on_unheard_ranks;
+  std::string on_alert;  // The user's command, which gets the next as its umask.
+  mode_t file_mask = 0;
 };
 
 // How the job stands when a coordinator starts.

@@ -14,8 +14,11 @@
 
 namespace laggard::launch {
 
-CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes) {
+CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes,
+                                       AlertCommand& on_alert) {
   const bool has_heir = !job.lifeline().empty() && !job.first().is_of_stand_in();
+  wire::Job bequest = job;
+  bequest.clear_on_alert();
   return {.address = job.address(),
           .first = job.first(),
           .stores = {job.stores().begin(), job.stores().end()},
@@ -28,8 +31,9 @@ CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes)
           .time_left = std::chrono::seconds(job.seconds_left()),
           .advice_on_unheard_ranks = job.advice_on_unheard_ranks(),
           .environment = {job.environment().begin(), job.environment().end()},
-          .bequest = has_heir ? std::optional(job) : std::nullopt,
+          .bequest = has_heir ? std::optional(bequest) : std::nullopt,
           .remember = std::bind_front(&LaunchNotes::add, &notes),
+          .on_alert = std::bind_front(&AlertCommand::add, &on_alert),
           .recalled = notes.latest()};
 }
 
@@ -47,15 +51,19 @@ void succeed_coordinator(const std::filesystem::path& notes_file) {
   const std::string secret = net::read_secret_file(job.first().secret_file());
   net::EventLoop loop(HostPlatform::loop_options(secret, job.address()));
   HostPlatform platform(loop, "", secret, nullptr, {});
-  Coordinator coordinator(loop, platform, coordinator_options(job, notes));
+  // A stand-in has its job from the network, and runs no command on such a word.
+  AlertCommand on_alert(stands_in ? "" : job.on_alert(), job.file_mask());
+  Coordinator coordinator(loop, platform, coordinator_options(job, notes, on_alert));
   say("the coordinator is gone, so this host has started another");
   EndWatch end_watch;
   const auto chores = [&] {
     if (std::ranges::count(signals.take(), SIGTERM) > 0) coordinator.on_stop_request();
     end_watch.tend(coordinator);
+    on_alert.tend();
     if (!stands_in && so_far.application_has_ended()) coordinator.on_application_end();
   };
   platform.drive(coordinator, signals, chores, [&] { return coordinator.over(); });
+  on_alert.finish();
   loop.run_until(
       coordinator, [] { return false; }, kUnanswered);  // For the hosts to hear of it.
   for (const wire::Launch& launch : coordinator.launches()) {

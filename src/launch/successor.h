@@ -5,13 +5,15 @@
 
 #include <filesystem>
 
+#include "launch/alert_command.h"
 #include "launch/launch_notes.h"
 #include "launch/protocol/coordinator.h"
 
 namespace laggard::launch {
 
 // For any coordinator. `notes` must outlive it.
-CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes);
+CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes,
+                                       AlertCommand& on_alert);
 
 // Waits until no other coordinator is alive, and ends the process when the job is over. It starts
 // no hosts, and tells only the log what came of the job.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "launch/live_runs.h"
 #include "launch/protocol/assignment.h"
 #include "model/text.h"
 
@@ -25,6 +26,8 @@ Arguments flags_of(const tree::RunSettings& settings) {
                   fmt::format("--no-hosts={}", settings.no_hosts)};
   if (!settings.waits_while_rings_last)
     words.push_back(fmt::format("--deadline-seconds={}", settings.deadline_seconds));
+  if (settings.hang_after_seconds != tree::RunSettings{}.hang_after_seconds)
+    words.push_back(fmt::format("--hang-after={}", settings.hang_after_seconds));
   if (settings.tile_ranks != 0)
     words.push_back(fmt::format("--tile-ranks={}", settings.tile_ranks));
   if (settings.fan_in != 0) words.push_back(fmt::format("--fan-in={}", settings.fan_in));
@@ -77,7 +80,8 @@ void WorkFolder::write_contact_files(const wire::Launch& launch) const {
       show(fmt::format("board/stores/{}-{}.json", place, holder.generation()), host);
   }
   for (const std::string& flag : launch.settings()) plan["settings"].push_back(flag);
-  show("board/orders/plan.json", plan);
+  if (const std::string job = own_job_number(); !job.empty()) plan["job"] = valid_utf8(job);
+  show(plan_file().lexically_relative(path), plan);
 
   net::Cluster cluster = cluster_of(launch);
   cluster.secret_file = launch.secret_file();

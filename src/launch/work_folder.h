@@ -23,6 +23,8 @@ struct WorkFolder {
   std::filesystem::path agents_rows() const { return path / "rows"; }
   std::filesystem::path heard_rows() const { return path / "heard"; }  // See heard_rows.h.
   std::filesystem::path second_copy() const { return path / "copy.lag"; }
+  // Which host runs what, and in which job.
+  std::filesystem::path plan_file() const { return path / "board/orders/plan.json"; }
   std::filesystem::path logs() const { return path / "logs"; }
 
   // `cluster` holds the flags by which the role finds the others.

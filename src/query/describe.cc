@@ -5,6 +5,7 @@
 #include "model/schedule.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/alerts.h"
 #include "query/endings.h"
 #include "query/origins.h"
 #include "query/whereabouts.h"
@@ -194,6 +195,7 @@ Json describe_trace(const Trace& trace) {
       {"tails", describe_tails(trace, trace.endings().tails)},
       {"tail_counts", describe_tail_counts(trace.endings().tail_counts)},
       {"hang_note", describe_tails(trace, trace.hang_note())},
+      {"alerts", describe_alerts(trace.alerts())},
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"origins", describe_origins(trace.origins())},

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "format/budget.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "format/record.h"
@@ -75,8 +76,18 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
   if (saved_ns > 0 || (manifest.has_end() && end.how() == format::End::FINISHED))
     hang_note_.clear();
   if (block.has_note()) hang_note_ = format::from_message(block.note(), ranks_).tails;
+  for (const format::Alert& alert : block.alerts()) {
+    if (format::fits(alert, ranks_)) format::merge(alerts_, alert);
+  }
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
+  // A job that finished hangs no more, even if no root was there to save the hang's end.
+  const int64_t end_ms = manifest.ledger().start_unix_ms() + format::elapsed_ms(manifest.ledger());
+  for (format::Alert& alert : alerts_) {
+    if (end.how() == format::End::FINISHED && alert.kind() == format::Alert::HANG &&
+        format::is_open(alert))
+      alert.set_ended_unix_ms(std::max(end_ms, alert.raised_unix_ms()));
+  }
   whereabouts_ = end.how() == format::End::CLOSED ? at_last_block_
                                                   : read_whereabouts(end.whereabouts(), ranks_);
   const uint32_t ended = sum_of(whereabouts_, [](const Whereabouts& some) {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "format/trace.pb.h"
+#include "format/alerts.h"
 #include "model/endings.h"
 #include "model/process_facts.h"
 #include "query/groupings.h"
@@ -48,6 +48,7 @@ class Processes {
   const std::vector<Whereabouts>& at_last_block() const { return at_last_block_; }
   // Running ranks' time since the last saved step, as noted during a hang. It is in no window.
   const std::vector<Tail>& hang_note() const { return hang_note_; }
+  const format::Alerts& alerts() const { return alerts_; }
 
  private:
   void take_hosts(const std::string& placement);
@@ -65,6 +66,7 @@ class Processes {
   std::shared_ptr<const Endings> endings_ = std::make_shared<Endings>();
   std::vector<StepRange> forgotten_;
   std::vector<Tail> hang_note_;
+  format::Alerts alerts_;
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
 };

@@ -185,6 +185,8 @@ class Trace {
   // before format 4.
   const Endings& endings() const { return processes_.endings(); }
   const std::vector<Tail>& hang_note() const { return processes_.hang_note(); }
+  // What the user was told while the job ran.
+  const format::Alerts& alerts() const { return processes_.alerts(); }
   // How many of a group's ranks, or of all, had not left before that step. At least one.
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.

@@ -46,7 +46,8 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       settings_(settings),
       guard_(guard),
       plan_(cluster_.aggregators.size()),
-      nodes_(io, *this, plan_, index),
+      lookout_(std::chrono::seconds(settings.hang_after_seconds)),
+      nodes_(io, *this, plan_, index, &lookout_.alerts()),
       log_(io, cluster_.stores, cluster_.run),
       election_(log_, failure_timeout_, index, io.now()),
       link_gauge_(io, cluster_, index),
@@ -165,6 +166,7 @@ void Aggregator::notice_pause() {
   election_.discount_pause(pause);
   nodes_.discount_pause();
   link_gauge_.discount_pause();
+  lookout_.note_pause(pause, now);
   if (root_) root_->discount_pause(pause);
 }
 
@@ -248,10 +250,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       if (root_) root_->take_reply(message.heartbeat_reply());
       return;
     case wire::Message::kAsk:
-      if (message.ask().follows()) listeners_[from] = io_.now();
-      if (message.ask().rouses()) rouse();
-      if (root_) *reply.mutable_status() = root_->take_request(message.ask());
-      return to_peer(from, std::move(reply));
+      return take_ask(from, message.ask());
     case wire::Message::kProgress:
       if (!same_owners) return;
       if (root_ && is_top(message.progress().node())) root_->take_progress(message.progress());
@@ -313,6 +312,16 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
   to_peer(from, std::move(answer));
 }
 
+void Aggregator::take_ask(const net::Address& from, const wire::Ask& ask) {
+  if (ask.follows()) listeners_[from] = io_.now();
+  if (ask.rouses()) rouse();
+  if (ask.tells_alerts()) alert_teller_ = from;
+  lookout_.learn(ask.alerts());
+  wire::Message reply;
+  if (root_) *reply.mutable_status() = root_->take_request(ask);
+  to_peer(from, std::move(reply));
+}
+
 void Aggregator::take_heartbeat(const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const wire::Plan& plan = message.plan();
@@ -359,6 +368,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
     *answer.mutable_ledger() = roll_.ledger();
     to_aggregator(plan.root(), std::move(answer));
   }
+  if (heartbeat.has_legacy() && !root_) lookout_.inherit(heartbeat.legacy());
   if (heartbeat.has_roll()) nodes_.take_roll(heartbeat.roll());
   nodes_.on_heartbeat(heartbeat.serial());
   if (spare_links_due_at_ && now >= *spare_links_due_at_) open_spare_links();
@@ -486,6 +496,11 @@ void Aggregator::tell_listeners(bool is_failover) {
   }
 }
 
+// The teller would otherwise ask only on its beat, which may be ten seconds away.
+void Aggregator::tell_of_alerts() {
+  if (lookout_.take_news() && !alert_teller_.empty()) take_ask(alert_teller_, {});
+}
+
 // Messages to this aggregator itself wait until the event that caused them has been handled.
 void Aggregator::settle() {
   for (;;) {
@@ -493,6 +508,7 @@ void Aggregator::settle() {
     if (root_) {
       plan_.clock().stand_in(io_.now());
       root_->advance();
+      tell_of_alerts();
       if (root_->may_start_clock() && !plan_.clock().is_started(io_.now()))
         start_clock(/*is_new=*/!root_->has_begun_run());
       learn(wire::Plan(root_->plan()));
@@ -571,7 +587,7 @@ void Aggregator::follow_election() {
     const bool follows_neighbour = epoch_resigned_ == plan_.wire().epoch() && shares_roots_lot();
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
-                                   cluster_, settings_, index_, plan_, follows_rival);
+                                   cluster_, settings_, index_, plan_, follows_rival, &lookout_);
     root_->recall(roll_.ledger());
     root_->resume_hearing(heard_running_ns_);
     election_.won(io_.now());
@@ -625,6 +641,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
   message.mutable_heartbeat()->set_heard_running_ns(root_->heard_running_ns());
   if (const wire::Ranks* missed = root_->missed_ranks())
     *message.mutable_heartbeat()->mutable_missed() = *missed;
+  if (auto legacy = lookout_.legacy(/*has_new_heirs=*/!may_relay, now))
+    *message.mutable_heartbeat()->mutable_legacy() = *std::move(legacy);
   if (!root_->leaves_know_roll())
     *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "store/proposer.h"
+#include "tree/alerts/lookout.h"
 #include "tree/leaf/crash_guard.h"
 #include "tree/link_gauge.h"
 #include "tree/owned_nodes.h"
@@ -63,6 +64,7 @@ class Aggregator : public net::Node, private Outbox {
   void to_peer(const net::Address& peer, wire::Message message);
   void dispatch(const net::Address& from, wire::Message message);
   void take_rows(const net::Address& from, wire::Rows rows, const wire::Plan& agents_plan);
+  void take_ask(const net::Address& from, const wire::Ask& ask);
   void take_hello(const net::Address& from, const wire::Hello& hello);
   void take_heartbeat(const wire::Message& message);
   void open_spare_links();
@@ -73,6 +75,7 @@ class Aggregator : public net::Node, private Outbox {
   void rouse() { learn(plan_.roused(io_.now())); }
   void pass_on_rousing();
   void tell_listeners(bool is_failover);
+  void tell_of_alerts();
   void notice_pause();
   bool misses_root() const;
   bool shares_roots_lot() const;
@@ -97,6 +100,7 @@ class Aggregator : public net::Node, private Outbox {
   CrashGuard* const guard_;
   Plan plan_;
   FailureTimeout failure_timeout_;
+  Lookout lookout_;
   OwnedNodes nodes_;
   store::Proposer log_;
   Election election_;
@@ -108,6 +112,7 @@ class Aggregator : public net::Node, private Outbox {
   int64_t heard_running_ns_ = 0;  // As in the last heartbeat that told.
   wire::Ranks missed_;            // As in the last heartbeat.
   std::deque<wire::Message> to_self_;
+  net::Address alert_teller_;  // Whoever last said that it tells the user.
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;
   std::set<net::Address> acquaintances_;  // Agents that once asked for a plan here.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/manifest.h"
+#include "tree/alerts/symptoms.h"
 #include "tree/census/whereabouts.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
@@ -32,6 +33,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile && cut_anew.contains(node)) owned.tile->recall_last_words(cut_anew[node]);
+    keep_watch(owned);
     if (owned.tile) owned.tile->release(plan_.released());
     if (owned.tile && plan_.wire().has_opening()) owned.tile->admit_only(plan_.wire().opening());
     owned.answers.forget_steps_below(plan_.released());
@@ -61,6 +63,7 @@ void OwnedNodes::reassign() {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
+      if (old.contains(node)) owned.watch = std::move(old[node].watch);
       if (level == 0 && old.contains(node) && old[node].tile) {
         owned.tile = std::move(old[node].tile);
         owned.tile->widen_credit(plan_.credit_steps());
@@ -100,6 +103,13 @@ net::Time OwnedNodes::awake_after(net::Time time) const {
 // In a rest, and until they can have heard of its end, agents may be silent for a long beat more.
 net::Time OwnedNodes::roll_call_at() const {
   return io_.now() - (plan_.awake_for(io_.now()) < kHeartbeat ? kLongBeat : 0s);
+}
+
+// Processes that wait for room are no real run.
+void OwnedNodes::keep_watch(OwnedNode& owned) {
+  if (!alerts_ || !owned.tile || !owned.tile->lives().may_drop()) return;
+  if (!owned.watch) owned.watch.emplace(owned.tile->ranks());
+  owned.watch->read(*owned.tile, roll_call_at());
 }
 
 wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
@@ -155,13 +165,14 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
   return child == children.end() ? nullptr : &*child;
 }
 
-// All but the whereabouts, which take long to gather.
+// All but the whereabouts and the symptoms, which take long to gather.
 wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
   // The roll can tell a new leaf of an end sooner than the agent or the segment that has its tail.
   const bool awaits_tails = io_.now() - assigned_at_ < kSilence;
   if (owned.tile) return owned.tile->lives().progress(roll_call_at(), awaits_tails);
   wire::Progress progress = owned.children.front().progress;
   progress.clear_whereabouts();
+  progress.clear_symptoms();
   for (const Child& child : std::span(owned.children).subspan(1))
     merge_progress(progress, child.progress);
   return progress;
@@ -180,7 +191,16 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
   if (std::exchange(owned.reported, milestone) == milestone && !is_wave) return;
   if (is_wave) owned.wave_at = io_.now();
 
-  for (const Child& child : owned.children) join_whereabouts(progress, child.progress);
+  for (const Child& child : owned.children) {
+    join_whereabouts(progress, child.progress);
+    join_symptoms(*progress.mutable_symptoms(), child.progress.symptoms());
+  }
+  // A block waits for a milestone, so rows are not read then.
+  if (is_wave) keep_watch(owned);
+  if (owned.watch) {
+    *progress.mutable_symptoms() =
+        owned.watch->symptoms(owned.tile->lives().processes(), *alerts_, io_.now(), roll_call_at());
+  }
   if (owned.tile) {
     list_whereabouts(owned.tile->lives(), roll_call_at(), progress);
     progress.set_heartbeat(heartbeat_);

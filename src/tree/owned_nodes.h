@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "tree/alerts/tile_watch.h"
 #include "tree/leaf/spare_tiles.h"
 #include "tree/leaf/tile_answers.h"
 #include "tree/leaf/tile_buffer.h"
@@ -30,8 +31,10 @@ class Outbox {
 
 class OwnedNodes {
  public:
-  OwnedNodes(net::Io& io, Outbox& outbox, const Plan& plan, uint32_t self)
-      : io_(io), outbox_(outbox), plan_(plan), self_(self) {}
+  // The leaves look for symptoms only if they are given the `alerts` of a live job.
+  OwnedNodes(net::Io& io, Outbox& outbox, const Plan& plan, uint32_t self,
+             const format::Alerts* alerts = nullptr)
+      : io_(io), outbox_(outbox), plan_(plan), self_(self), alerts_(alerts) {}
 
   void follow_plan(Plan::Change change);
   // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
@@ -81,8 +84,9 @@ class OwnedNodes {
   };
 
   struct OwnedNode {
-    std::optional<TileBuffer> tile;  // Of a leaf, as is the next.
+    std::optional<TileBuffer> tile;  // Of a leaf, as are the next two.
     TileAnswers answers;
+    std::optional<TileWatch> watch;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
     bool has_silent_ranks = false;
@@ -100,6 +104,8 @@ class OwnedNodes {
   void reassign();
   net::Time awake_after(net::Time time) const;
   net::Time roll_call_at() const;
+  // Lets a leaf's watch read its new rows.
+  void keep_watch(OwnedNode& owned);
   Child* find_child(TreeNode node);
   wire::Progress progress_of(const OwnedNode& owned) const;
   void report(TreeNode node, OwnedNode& owned, bool is_wave);
@@ -114,6 +120,7 @@ class OwnedNodes {
   Outbox& outbox_;
   const Plan& plan_;
   const uint32_t self_;
+  const format::Alerts* const alerts_;
   Tiling tiling_;
   std::map<TreeNode, OwnedNode> nodes_;
   SpareTiles spares_;

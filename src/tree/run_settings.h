@@ -25,6 +25,8 @@ struct RunSettings {
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
   // Unless the user sets one, the deadline is only for a run's end and for rings that never fill.
   bool waits_while_rings_last = true;
+  // No hang is told sooner. With the beats that find and confirm it, that is within 15 s.
+  uint64_t hang_after_seconds = 10;
   // A smaller run costs its ranks little as it is.
   uint32_t least_resting_ranks = 64;
   // The user's word that no earlier attempt had this run's name. Its ranks may then run one after

@@ -10,6 +10,7 @@
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/alerts.h"
 #include "query/describe.h"
 #include "query/endings.h"
 #include "query/means.h"
@@ -87,6 +88,16 @@ std::vector<Whereabouts> notable_whereabouts(const RunState& state) {
   if (is_held_up(trace, state.pulse.whereabouts)) return state.pulse.whereabouts;
   if (!state.pulse.recording) return trace.whereabouts_at_last_block();
   return filtered(state.pulse.whereabouts, &Whereabouts::broke_off);
+}
+
+json describe_alerts(const query::Trace& trace) {
+  json lines = json::array();
+  for (const format::Alert& alert : trace.alerts()) {
+    const std::vector<RankRange> ranks = format::ranks_of(alert);
+    lines.push_back(
+        {{"text", query::alert_story(alert)}, {"rank", ranks.empty() ? 0 : ranks[0].first}});
+  }
+  return lines;
 }
 
 // The fewest come first.
@@ -206,6 +217,7 @@ json describe_run(const RunState& state, std::string_view name) {
           {"whereabouts", describe_processes(trace, whereabouts)},
           {"deaths", query::deaths_text(trace)},
           {"tails", query::tails_text(trace.endings())},
+          {"alerts", describe_alerts(trace)},
           {"hang_note", query::tails_text({.tails = trace.hang_note()})},
           {"departures", describe_departures(trace)},
           {"ended_ranks", count_of(trace.presence().gone())},

@@ -7,7 +7,7 @@ target_link_libraries(laggard_sim PUBLIC laggard_agent laggard_launch laggard_qu
 add_executable(simulation main.cc)
 target_link_libraries(simulation PRIVATE laggard_sim CLI11::CLI11)
 laggard_test(simulation_test
-             SOURCES busy_hosts_test.cc crowded_stores_test.cc
+             SOURCES alerts_test.cc busy_hosts_test.cc crowded_stores_test.cc
                      failover_test.cc launches_test.cc log_test.cc simulation_test.cc
                      lost_hosts_test.cc many_hosts_test.cc own_leaf_test.cc prober_test.cc replacements_test.cc
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc

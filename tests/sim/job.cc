@@ -170,7 +170,10 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
       [this, done = std::move(done)] { done(job_.outcome); });
 }
 
-void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
+void JobHost::say(const std::string& text) {
+  spdlog::info("says: {}", text);
+  said.emplace_back(job_.world.now(), text);
+}
 
 // All hosts share the disk of the kept rows.
 void JobHost::write_whole_trace(const launch::wire::Launch& launch,

@@ -68,6 +68,7 @@ class JobHost final : public launch::Platform {
   Time rings_appear_at{};
   bool destroyed = false;
   bool has_kept_rows = false;
+  std::vector<std::pair<Time, std::string>> said;  // To the user.
 
  private:
   struct Role {

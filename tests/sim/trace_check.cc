@@ -9,6 +9,7 @@
 #include "format/file_log.h"
 #include "format/process_facts.h"
 #include "model/invariant.h"
+#include "sim/alert_check.h"
 #include "sim/end_check.h"
 #include "sim/value_check.h"
 #include "sim/violation.h"
@@ -94,6 +95,7 @@ TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
   const Evidence evidence{trace, scenario, application, faults};
   check_outline(evidence);
   check_departures(trace);
+  check_alerts(trace.alerts(), scenario, application);
 
   const auto lives = (scenario.is_timed() ? check_timed_lives : check_lives_in_rows)(evidence);
   std::optional<query::BlockReader> reader;

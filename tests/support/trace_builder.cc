@@ -157,6 +157,11 @@ TraceBuilder& TraceBuilder::note_hang(const std::vector<Tail>& tails) {
   return *this;
 }
 
+TraceBuilder& TraceBuilder::add_alert(const format::Alert& alert) {
+  *next_block_.add_alerts() = alert;
+  return *this;
+}
+
 TraceBuilder& TraceBuilder::add_steps(const std::vector<Region>& regions, const Grid& steps,
                                       const BlockOptions& options) {
   const size_t block_steps = std::max(options.window_steps, kBlockSteps);

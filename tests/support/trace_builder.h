@@ -53,6 +53,7 @@ class TraceBuilder {
                            uint32_t cores = 0);
   TraceBuilder& depart(const Departure& departure, const Endings& endings = {});
   TraceBuilder& note_hang(const std::vector<Tail>& tails);
+  TraceBuilder& add_alert(const format::Alert& alert);
 
   // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64, or
   // of one window if windows are wider; those cannot have step lists.

@@ -245,7 +245,13 @@ void write_ending(const std::filesystem::path& path) {
 void write_hung(const std::filesystem::path& path) {
   const Death death{{{1, 1}}, 8'500'000'000, 8'500'000'000, "output"};
   const Tail output{"output", false, 500'000'000, {{1, 500'000'000}}};
+  format::Alert alert;
+  alert.add_ranks(1);
+  alert.add_ranks(1);
+  alert.set_count(1);
+  alert.set_host("<b>n1</b>");
   query::TraceBuilder({.ranks = 3})
+      .add_alert(alert)
       .depart({{{1, 1}}, 8, ProcessState::kDied}, {.deaths = {death}, .tails = {output}})
       .note_hang({{"halo", true, 80'000'000'000, {{0, 40'000'000'000}, {2, 40'000'000'000}}}})
       .add_steps({{"output"}}, Grid(8, 1, {0, 3}))

@@ -132,6 +132,28 @@ function tails({ run }) {
   return run.tails ? [heading("After the last step", "in no chart"), note(run.tails)] : [];
 }
 
+/** A sentence that leads to its rank.
+ * @param {Model} model @param {{text: string, rank: number}} line @param {string} keyPrefix */
+function rankEntry(model, { text, rank }, keyPrefix) {
+  return entry({
+    key: keyPrefix + rank,
+    name: "",
+    below: text,
+    value: "",
+    share: 0,
+    choose: () => showRanks(model, rank, "rank"),
+  });
+}
+
+/** The latest that the user was told of while the job ran. @param {Model} model */
+function alerts(model) {
+  const all = model.run.alerts;
+  if (all.length === 0) return [];
+  const lines = all.map((line, index) => rankEntry(model, line, `alert ${index} `)).slice(-3);
+  const more = all.length > lines.length ? `the last ${lines.length} of ${all.length}` : "";
+  return [heading("Alerts", more), ...lines.reverse()];
+}
+
 /** Who died, and where the processes are now, or were when the run broke off.
  * @param {Model} model */
 function whereabouts(model) {
@@ -142,16 +164,7 @@ function whereabouts(model) {
   const sums = `Summed over the ranks, when last noted: ${hang_note}`;
   const hung = hang_note ? [heading("Since the last saved step"), element("p", "", sums)] : [];
   if (whereabouts.length === 0) return [...died, ...hung];
-  const lines = whereabouts.map(({ text, rank }) =>
-    entry({
-      key: String(rank),
-      name: "",
-      below: text,
-      value: "",
-      share: 0,
-      choose: () => showRanks(model, rank, "rank"),
-    }),
-  );
+  const lines = whereabouts.map((line) => rankEntry(model, line, ""));
   const when = state === "held up" ? "Held up now" : live ? "When last seen" : "At the end";
   return [...died, heading(when), ...lines, ...hung];
 }
@@ -159,7 +172,7 @@ function whereabouts(model) {
 /** @param {Model} model */
 export function showAnswer(model) {
   const { feeds, view, run } = model;
-  fill("whereabouts", [run], () => whereabouts(model));
+  fill("whereabouts", [run], () => [...whereabouts(model), ...alerts(model)]);
   const inputs = [feeds.report.shown, feeds.report.problem, run.steps, view.finding, run.tails];
   fill("answer", inputs, () => [...reportList(model), ...tails(model)]);
 }

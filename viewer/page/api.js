@@ -11,7 +11,7 @@
  * @typedef {{name: string, ranks: number, steps: number, gap_steps: number, clock_steps: number,
  *            elapsed_ms: ?number, ends_in_gap: boolean, live: boolean, state: string, advice: string, damage: string[],
  *            regions: Region[], groups: Group[], hosts: number, whereabouts: Whereabouts[],
- *            counts: string[], tails: string, hang_note: string,
+ *            counts: string[], tails: string, hang_note: string, alerts: Whereabouts[],
  *            deaths: string, departures: Departure[], ended_ranks: number, stretches: Stretch[]}} Run
  * @typedef {{names: string[], hosts: number[], counts: number[]}} Placement
  * @typedef {{edges: number[]}} Columns

@@ -38,6 +38,7 @@ const NO_RUN = {
     deaths: "",
     tails: "",
     hang_note: "",
+    alerts: [],
     departures: [],
     ended_ranks: 0,
     stretches: [],

@@ -132,6 +132,11 @@ class Trace:
         return dict(self._snapshot.info)
 
     @property
+    def alerts(self) -> list[dict[str, Any]]:
+        """The hangs and slowdowns that were told while the job ran, as `--on-alert` gets them."""
+        return list(self._snapshot.info["alerts"])
+
+    @property
     def steps(self) -> int:
         return int(self._snapshot.info["steps"])
 

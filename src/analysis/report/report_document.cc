@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
 
 #include "analysis/causes/excess.h"
@@ -11,6 +12,7 @@
 #include "analysis/wording/figures.h"
 #include "analysis/wording/places.h"
 #include "model/sequences.h"
+#include "query/alerts.h"
 
 namespace laggard::analysis {
 namespace {
@@ -291,6 +293,17 @@ std::string ticks_text(const Report& report) {
       which, duration_text(least_ns), most_ns > least_ns ? " to " + duration_text(most_ns) : "");
 }
 
+// The latest, since the job may have ended on one.
+Section alerts(const Report& report, size_t rows) {
+  const format::Alerts& all = report.trace.alerts();
+  Section section = {.title = "Alerts during the run", .bullets = true};
+  const int hidden = std::max(all.size() - static_cast<int>(std::min<size_t>(rows, INT_MAX)), 0);
+  if (hidden > 0)
+    section.lines.push_back(count_text(hidden, "earlier alert") + ": see `laggard info`.");
+  for (int i = hidden; i < all.size(); ++i) section.lines.push_back(query::alert_story(all[i]));
+  return section;
+}
+
 Section coverage(const Report& report) {
   const query::Trace& trace = report.trace;
   const Series& series = report.series;
@@ -359,6 +372,7 @@ Document to_document(const Report& report, std::string_view name, size_t rows) {
   } else if (std::vector<std::string> lines = caveats(report); !lines.empty()) {
     document.sections.push_back({"", std::move(lines)});
   }
+  if (!report.trace.alerts().empty()) document.sections.push_back(alerts(report, rows));
   document.sections.push_back(coverage(report));
   return document;
 }

@@ -10,6 +10,7 @@
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
 #include "analysis/wording/places.h"
+#include "query/alerts.h"
 #include "query/endings.h"
 #include "query/whereabouts.h"
 
@@ -288,6 +289,7 @@ Json to_json(const Report& report) {
   add_answer(report, json);
   add_tables(report, json);
   add_coverage(report, json);
+  json["alerts"] = query::describe_alerts(trace.alerts());
   return json;
 }
 

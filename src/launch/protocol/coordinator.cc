@@ -54,6 +54,7 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
     if (!launch.supervisor) continue;
     if (!message) {
       launch.supervisor->on_role_message(from, service, bytes);
+      tell_alerts(launch);
     } else if (message->launch() == launch.supervisor->launch().number()) {
       launch.supervisor->on_message(from, *message);
     }
@@ -320,7 +321,8 @@ void Coordinator::tend(uint32_t number) {
   supervisor.on_tick({.ring_set = {},
                       .processes = wire::NONE,
                       .terminated_at = terminated_at_,
-                      .may_be_killed = may_be_killed});
+                      .may_be_killed = may_be_killed,
+                      .told_alerts = &launch.told_alerts});
   if (launch.takes_rings() && has_heard_all_hosts()) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.

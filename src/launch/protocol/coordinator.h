@@ -44,6 +44,8 @@ struct CoordinatorOptions {
   std::optional<wire::Job> bequest;  // For the heir, if there is to be one.
   // Gets a launch's note whenever that changes, before any host hears of the launch.
   std::function<void(const wire::LaunchNote&)> remember = [](const wire::LaunchNote&) {};
+  // Gets each alert and each recovery as a line of JSON, once the user has been told of it.
+  std::function<void(const std::string&)> on_alert = [](const std::string&) {};
   // The latest note of each launch that earlier coordinators knew, in order.
   std::vector<wire::LaunchNote> recalled;
 };
@@ -122,6 +124,7 @@ class Coordinator final : public net::Node {
     std::optional<Supervisor> supervisor;
     wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
+    format::Alerts told_alerts;
     bool may_be_mixed = false;
     bool found_no_ports_to_spare = false;
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
@@ -194,6 +197,9 @@ class Coordinator final : public net::Node {
   void plan_for_time_left(wire::Launch& launch) const;
   net::Address take_offer(const Nominee& nominee, uint32_t number);
   wire::Place place_on(uint32_t number, const Nominee& nominee, const net::Address& address) const;
+
+  // In coordinator_alerts.cc.
+  void tell_alerts(Launch& launch);
 
   // In coordinator_heir.cc.
   bool stands_in() const { return options_.first.is_of_stand_in(); }

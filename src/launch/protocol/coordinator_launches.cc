@@ -343,6 +343,7 @@ void Coordinator::refuse(uint32_t number) {
 void Coordinator::recall(const wire::LaunchNote& note) {
   Launch& launch = launches_.emplace_back();
   launch.set = note.set();
+  launch.told_alerts = note.alerts();
   launch.grew_at = io_.now();
   for (const wire::LaunchNote::Member& member : note.members()) {
     launch.members[member.crew()].rings = member.rings();
@@ -369,6 +370,7 @@ void Coordinator::remember() {
     wire::LaunchNote note;
     note.set_number(number);
     *note.mutable_set() = launch.set;
+    *note.mutable_alerts() = launch.told_alerts;
     for (const auto& [name, member] : launch.members) {
       wire::LaunchNote::Member& noted = *note.add_members();
       noted.set_crew(name);

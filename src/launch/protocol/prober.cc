@@ -20,7 +20,7 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
       end_(io, launch, serial_),
       committed_at_(io.now()) {}
 
-void Prober::probe(bool end_run) {
+void Prober::probe(bool end_run, const format::Alerts* told) {
   const wire::Assignment& assignment = launch_.assignment();
   const uint32_t count = assignment.aggregators_size();
   const uint32_t first = root_silent_since_ ? searched_ % std::max(count, 1U) : 0;
@@ -48,6 +48,11 @@ void Prober::probe(bool end_run) {
   for (const auto& [host, word] : gone_) {
     tree::wire::Gone& gone = *message.mutable_ask()->add_gone() = word.first;
     gone.set_ago_ns(gone.ago_ns() + (io_.now() - word.second).count());
+  }
+  if (told) {
+    message.mutable_ask()->set_tells_alerts(true);
+    for (const format::Alert& alert : filtered(*told, format::is_open))
+      *message.mutable_ask()->add_alerts() = alert;
   }
   const tree::wire::Plan& plan = plan_.wire();
   for (uint32_t index = 0; index < count; ++index) {

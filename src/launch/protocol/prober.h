@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "format/alerts.h"
 #include "launch/protocol/assignment.h"
 #include "launch/protocol/end_check.h"
 #include "store/directory.h"
@@ -29,7 +30,8 @@ class Prober {
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   // Asks the stores, the root and the aggregators that it misses. While the root is silent, it asks
   // a few more each time. Tells the root to end the run if `end_run`.
-  void probe(bool end_run);
+  // The coordinator gives the alerts that it has `told` the user of.
+  void probe(bool end_run, const format::Alerts* told = nullptr);
   // Whether its questions also have the root save all whole steps at once.
   void set_flushing(bool flushes) { flushes_ = flushes; }
   // Its questions say so for the next minute, which outlasts a change of root.

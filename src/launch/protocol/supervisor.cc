@@ -358,7 +358,7 @@ void Supervisor::watch() {
   }
   reports_.note(self_.address, own_report(), io_.now());
   prober_->set_flushing(circumstances_.may_be_killed || is_deserted_);
-  prober_->probe(root_should_end());
+  prober_->probe(root_should_end(), circumstances_.told_alerts);
   prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
   if (store_place() && !assignment().lost_its_log()) {

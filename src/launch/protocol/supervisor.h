@@ -39,6 +39,7 @@ struct Circumstances {
   net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
   bool has_stray_rings = false;            // It has yet to hear which launch some are of.
   bool may_be_killed = false;              // It is being suspended, or nobody explains a SIGTERM.
+  const format::Alerts* told_alerts = nullptr;  // Only the coordinator tells the user of any.
 };
 
 class Supervisor {

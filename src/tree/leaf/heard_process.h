@@ -56,6 +56,7 @@ struct HeardProcess {
 
   // Where it is.
   bool stopped = false;
+  bool moves_bytes = false;
   uint32_t open_region = UINT32_MAX;
   uint64_t open_for_ms = 0;
   std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.

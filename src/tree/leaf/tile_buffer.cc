@@ -156,6 +156,20 @@ RowHeader TileBuffer::Slot::read(std::vector<int64_t>& ns) const {
   return header;
 }
 
+std::vector<RowRun> TileBuffer::runs_of(uint64_t step) const {
+  std::vector<RowRun> runs;
+  const Slot* const slots = &slots_[slot_of(step)];
+  for (uint32_t first = 0, end = 0; first < ranks().count; first = end) {
+    const auto [slab, row] = slots[first];
+    while (end < ranks().count && slots[end].slab == slab &&
+           (!slab || slots[end].row == row + (end - first))) {
+      ++end;
+    }
+    runs.push_back({{first, end - first}, slab, row});
+  }
+  return runs;
+}
+
 std::optional<TileView> TileBuffer::view(StepRange steps) const {
   const bool is_held = steps.first >= released() && steps.first <= kNever &&
                        steps.count <= kMaxWideBlockSteps &&
@@ -167,18 +181,7 @@ std::optional<TileView> TileBuffer::view(StepRange steps) const {
                 .processes = {processes.begin(), processes.end()},
                 .runs = {},
                 .storage = {}};
-  for (uint64_t step = steps.first; step < steps.end(); ++step) {
-    std::vector<RowRun>& runs = view.runs.emplace_back();
-    const Slot* const slots = &slots_[slot_of(step)];
-    for (uint32_t first = 0, end = 0; first < ranks().count; first = end) {
-      const auto [slab, row] = slots[first];
-      while (end < ranks().count && slots[end].slab == slab &&
-             (!slab || slots[end].row == row + (end - first))) {
-        ++end;
-      }
-      runs.push_back({{first, end - first}, slab, row});
-    }
-  }
+  for (uint64_t step = steps.first; step < steps.end(); ++step) view.runs.push_back(runs_of(step));
   for (const Parcel& parcel : parcels_) view.storage.push_back(parcel.data);
   return view;
 }

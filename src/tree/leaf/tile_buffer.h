@@ -71,6 +71,9 @@ class TileBuffer {
   StepRange held_steps() const;
   // Of a step that is held.
   const Slot& slot(uint64_t step, uint32_t place) const { return slots_[slot_of(step) + place]; }
+  bool takes_step(uint64_t step) const { return step < released() + credit_steps_; }
+  // They cover all ranks. The step must be unsettled, and within the credit.
+  std::vector<RowRun> runs_of(uint64_t step) const;
   // Empty unless `steps` is none, or a block's worth within the credit.
   std::optional<TileView> view(StepRange steps) const;
 

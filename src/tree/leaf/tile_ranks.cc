@@ -174,6 +174,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
                       (batch.ending().in_mpi_finalize() && !process.end->in_mpi_finalize())))
     process.end = std::make_shared<const format::Life::End>(batch.ending());
   process.stopped = batch.stopped();
+  process.moves_bytes = batch.moves_bytes();
   process.open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;
   process.open_for_ms = batch.open_for_ms();
   if (batch.has_observation()) observe(process, batch.observation(), released_);

@@ -6,6 +6,7 @@
 
 #include "format/first_record.h"
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "format/record.h"
 #include "format/roll.h"
 #include "model/check.h"
@@ -32,6 +33,8 @@ constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 // With room for so many more like the last, ticks that the budget has lengthened are halved.
 // Each four times that room halves them once more.
 constexpr uint64_t kRecordsForShorterTicks = 8;
+// A record of alerts is saved only if so many like it could be, with what blocks may borrow.
+constexpr uint64_t kRoomForAlerts = 32;
 // 10 s. A ring whose agent was never answered has seldom cut longer ticks.
 constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
@@ -39,11 +42,12 @@ constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
 Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const Plan& known, bool follows_rival)
+           const Plan& known, bool follows_rival, Lookout* lookout)
     : io_(io),
       outbox_(outbox),
       log_(log),
       timeout_(timeout),
+      lookout_(lookout),
       cluster_(cluster),
       run_(cluster.run),
       identity_(cluster.run_identity),
@@ -121,6 +125,7 @@ void Root::read_log() {
   // A record without steps closed no block early.
   if (last.has_block() && !header_was_read && ledger_.next_step() > block.first_step())
     clock_.inherit_block(ledger_.next_step() - block.first_step());
+  read_alerts(block);
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   follows_lost_steps_ |=
       std::ranges::count(block.gaps(), format::Gap::OUT_OF_REACH, &format::Gap::cause) > 0;
@@ -133,6 +138,19 @@ void Root::read_log() {
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
   if (identity_.empty() && store::wants_later_rows(last.end())) plan_.set_keeps_rows(true);
+}
+
+// Heartbeats carry the same, but all aggregators may have restarted since the last one.
+void Root::read_alerts(const format::Block& last) {
+  format::Alerts saved = std::exchange(*ledger_.mutable_open_alerts(), {});
+  for (const format::Alert& alert : last.alerts()) format::merge(saved, alert);
+  for (const format::Alert& alert : saved) {
+    if (format::is_open(alert)) *ledger_.add_open_alerts() = alert;
+  }
+  if (!lookout_) return;
+  lookout_->note_saved(saved);
+  if (wire::Habits habits; habits.ParseFromString(ledger_.habits()))
+    lookout_->habits().recall(habits);
 }
 
 // Rows are freed only once they are saved, so two stores have lost their disks since.
@@ -341,6 +359,8 @@ void Root::start_next() {
     start_block(*order);
   } else if (const auto silence = take_order_on_silence()) {
     start_job({.steps = {ledger_.next_step(), 0}, .cut = ledger_.cut(), .silence = *silence});
+  } else if (const auto manifest = record_of_alerts()) {
+    append(*manifest);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
     if (exhausted_ ||
         (ledger_.next_step() >= progress.recorded() && !clock_.keeper().advice().will_change))
@@ -363,6 +383,23 @@ void Root::note_any_hang() {
   *record.manifest.mutable_block() = *std::move(note);
   if (2 * record.bytes() <= format::room_for(*header_, ledger_, false).paced_bytes)
     append(record.manifest);
+}
+
+// Empty unless some alert is unsaved, and the budget would hardly miss its bytes.
+std::optional<format::Manifest> Root::record_of_alerts() const {
+  format::Alerts unsaved = lookout_ ? lookout_->unsaved() : format::Alerts();
+  if (unsaved.empty() || exhausted_) return std::nullopt;
+  BlockJob::Record record{.manifest = {}, .body = {}};
+  *record.manifest.mutable_ledger() = ledger_;
+  format::Block& block = *record.manifest.mutable_block();
+  block.set_first_step(ledger_.next_step());
+  *block.mutable_alerts() = std::move(unsaved);
+  // Those of the last block stand for a run that is killed.
+  for (const Whereabouts& some : whereabouts_if_hung(clock_.progress()))
+    *block.add_whereabouts() = format::to_message(some);
+  if (kRoomForAlerts * record.bytes() > format::room_for(*header_, ledger_, false).early_bytes)
+    return std::nullopt;
+  return std::move(record.manifest);
 }
 
 void Root::propose_footing(const format::Footing& footing) {
@@ -451,6 +488,7 @@ void Root::start_job(BlockOrder order) {
   order.silence.recorded = clock_.progress().recorded();
   order.silence.usual_step_ns = clock_.progress().pace().most().usual_step_ns();
   note_own_time();
+  note_habits();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
 }
@@ -469,6 +507,16 @@ void Root::note_own_time() {
   ledger_.set_tracer_us(std::max(
       {ledger_.tracer_us(), agents.total_us() + aggregators.total_us(), agents.host_us()}));
   ledger_.set_tracer_burst_us(agents.burst_us() + aggregators.burst_us());
+}
+
+// They may take a small part of a record like the last, or of the room that the next one has.
+void Root::note_habits() {
+  ledger_.clear_habits();
+  if (!lookout_ || header_->no_clock()) return;
+  std::string habits = lookout_->habits().in_brief().SerializeAsString();
+  const uint64_t bytes = std::max<uint64_t>(log_.last_saved()->header.record_bytes(),
+                                            format::room_for(*header_, ledger_, false).paced_bytes);
+  if (kRoomForAlerts * habits.size() <= bytes) ledger_.set_habits(std::move(habits));
 }
 
 void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking) {
@@ -657,6 +705,9 @@ void Root::take_progress(const wire::Progress& progress) {
     told_of_other_launch_ = true;
   }
   clock_.observe(foreign ? no_progress({0, header_->ranks()}) : progress, io_.now());
+  if (!lookout_ || foreign || plan_.ended() || !known_.clock().is_started(io_.now())) return;
+  const net::Time calendar(known_.clock().ns_at(io_.now()) - kRunClockOriginNs);
+  lookout_->review(progress, clock_.schedule().by_clock(), io_.now(), calendar / 1ms);
 }
 
 wire::Status Root::take_request(const wire::Ask& ask) {
@@ -674,6 +725,8 @@ wire::Status Root::take_request(const wire::Ask& ask) {
     lost_hosts_.confirm(gone, status);
   }
   *status.mutable_progress() = clock_.progress();
+  status.mutable_progress()->clear_symptoms();
+  if (lookout_) *status.mutable_alerts() = lookout_->alerts();
   // An agent that rested may hear of a move only on its long beat.
   const bool may_not_know = io_.now() - announced_at_ < kLongBeat && !plan_.absent().empty() &&
                             known_.awake_for(io_.now()) < kLongBeat + kWaking;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "store/log_writer.h"
+#include "tree/alerts/lookout.h"
 #include "tree/owned_nodes.h"
 #include "tree/root/block_clock.h"
 #include "tree/root/block_job.h"
@@ -20,10 +21,10 @@ namespace laggard::tree {
 
 class Root : public std::enable_shared_from_this<Root> {
  public:
-  // `known` is its aggregator's plan, which follows this root's.
+  // `known` is its aggregator's plan, which follows this root's. Only a live job has a `lookout`.
   Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
        const net::Cluster& cluster, const RunSettings& settings, uint32_t self, const Plan& known,
-       bool follows_rival);
+       bool follows_rival, Lookout* lookout = nullptr);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
@@ -87,6 +88,7 @@ class Root : public std::enable_shared_from_this<Root> {
   bool is_idle() const;
   void read_log();
   void note_need_of_clock();
+  void read_alerts(const format::Block& last);
   bool log_has_lost_steps() const;
   bool rings_freed_more() const;
   bool recalls_lost_steps() const;
@@ -105,9 +107,11 @@ class Root : public std::enable_shared_from_this<Root> {
   bool has_crashed() const;
   bool lacks_memory() const;
   void note_own_time();
+  void note_habits();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
   void note_any_hang();
+  std::optional<format::Manifest> record_of_alerts() const;
   format::Footing footing_for(format::Footing wanted) const;
   void append_footing(const format::Footing& footing);
   void append_exhausted();
@@ -121,6 +125,7 @@ class Root : public std::enable_shared_from_this<Root> {
   Outbox& outbox_;
   store::LogWriter& log_;
   FailureTimeout& timeout_;
+  Lookout* const lookout_;
   const net::Cluster& cluster_;  // It follows the aggregators' moves.
   const std::string run_;
   const std::string identity_;

@@ -1,0 +1,134 @@
+// Plants hangs and slowdowns in seeded programs, and times the alerts of the product's own leaves
+// and root. Then it counts their alerts in healthy runs. docs/performance.md has the results.
+#include <fmt/format.h>
+#include <tbb/parallel_for.h>
+#include <CLI/CLI.hpp>
+
+#include <atomic>
+
+#include "model/quantile.h"
+#include "model/sequences.h"
+#include "program.h"
+#include "query/alerts.h"
+
+namespace laggard::tree {
+namespace {
+
+enum class Trouble { kHang, kSlowJob, kSlowVictims };
+
+constexpr float kSlowdown = 0.1F;
+constexpr net::Time kHealthyRun = 1h;
+
+struct Options {
+  Conditions conditions;
+  uint64_t seed = 1;
+  uint64_t cases = 100;
+  uint64_t hours = 100;
+  bool verbose = false;
+};
+
+// With checkpoints that are 5 to 30 minutes apart.
+void run_healthy(Program& program, net::Time length) {
+  program.set_up();
+  const net::Time end = program.job.now() + length;
+  const auto interval = std::chrono::round<net::Time>(program.uniform(300, 1800) * 1s);
+  for (net::Time due_at = program.job.now() + interval; program.job.now() < end; program.step()) {
+    if (program.job.now() < due_at) continue;
+    program.checkpoint();
+    due_at = program.job.now() + interval;
+  }
+}
+
+// The seconds until an alert of the right kind that names only the right ranks, if one comes within
+// four times `limit`.
+std::optional<double> time_alert(const Conditions& conditions, Trouble trouble, net::Time limit,
+                                 uint64_t seed) {
+  Program program(conditions, seed);
+  run_healthy(program, std::chrono::round<net::Time>(program.uniform(20, 600) * 1s));
+  const net::Time begin = program.job.now();
+  const int earlier = program.job.alerts().size();
+  RankRange culprits = program.victims();
+  if (trouble == Trouble::kHang) {
+    culprits = {program.hang(4 * limit), 1};
+  } else {
+    trouble == Trouble::kSlowJob ? program.slow_job(kSlowdown) : program.slow_victims(kSlowdown);
+    while (program.job.now() < begin + 4 * limit && program.job.alerts().size() == earlier)
+      program.step();
+  }
+  if (program.job.alerts().size() == earlier) return std::nullopt;
+  const format::Alert& alert = program.job.alerts()[earlier];
+  if ((alert.kind() == format::Alert::HANG) != (trouble == Trouble::kHang) ||
+      !without(format::ranks_of(alert), {culprits}).empty())
+    return std::nullopt;
+  return (WatchedJob::time_of(alert.raised_unix_ms()) - begin) / 1.0s;
+}
+
+void plant(const Options& options, Trouble trouble, const char* name, net::Time limit) {
+  std::vector<std::optional<double>> delays(options.cases);
+  tbb::parallel_for(uint64_t{0}, options.cases, [&](uint64_t index) {
+    delays[index] = time_alert(options.conditions, trouble, limit, options.seed + index);
+  });
+  std::erase(delays, std::nullopt);
+  const std::vector<double> told = mapped(delays, [](auto delay) { return *delay; });
+  fmt::print("{:<18} {:>3} of {} within {} s; {:>3} told at all, median {:.1f} s, worst {:.1f} s\n",
+             name, std::ranges::count_if(told, [&](double delay) { return delay * 1s <= limit; }),
+             options.cases, limit / 1s, told.size(), quantile(told, 0.5), quantile(told, 1));
+}
+
+void count_false_alerts(const Options& options) {
+  std::atomic<int> hangs = 0, slowdowns = 0;
+  tbb::parallel_for(uint64_t{0}, options.hours, [&](uint64_t index) {
+    const uint64_t seed = options.seed + options.cases + index;
+    Program program(options.conditions, seed);
+    run_healthy(program, kHealthyRun);
+    for (const format::Alert& alert : program.job.alerts()) {
+      ++(alert.kind() == format::Alert::HANG ? hangs : slowdowns);
+      if (options.verbose) fmt::print("seed {}: {}\n", seed, query::alert_story(alert));
+    }
+  });
+  fmt::print("{:<18} {} hangs and {} slowdowns in {} hours\n", "healthy", hangs.load(),
+             slowdowns.load(), options.hours);
+}
+
+int run(int argc, char** argv) {
+  Options options;
+  WatchedJob::Shape& shape = options.conditions.shape;
+  std::string noise_file;
+  std::vector<std::string> wait_regions;
+  size_t reach = 8;
+  CLI::App app("Times alerts, and counts the false ones");
+  app.add_option("--ranks", shape.ranks)->check(CLI::Range(8U, kMaxRanks));
+  app.add_flag("--ticks", shape.by_clock, "The program marks no steps");
+  app.add_option("--spread", options.conditions.spread, "Of the ranks' loads [0.01]");
+  app.add_option("--noise", options.conditions.noise, "Of a rank's work in a step [0.015]");
+  app.add_option("--measured", noise_file, "Timings whose noise is borrowed instead");
+  app.add_option("--wait-regions", wait_regions, "Of those timings")->delimiter(',');
+  app.add_option("--reach", reach, "Of the running median that they are held against [8]");
+  app.add_option("--seed", options.seed, "The first");
+  app.add_option("--cases", options.cases, "Of each trouble [100]");
+  app.add_option("--hours", options.hours, "Of healthy runs [100]");
+  app.add_flag("--verbose", options.verbose, "Print each false alert");
+  CLI11_PARSE(app, argc, argv);
+  shape.ranks_a_host = std::min(shape.ranks / 2, 32U);
+  std::optional<MeasuredNoise> measured;
+  if (!noise_file.empty())
+    options.conditions.measured = &measured.emplace(noise_file, wait_regions, reach);
+
+  if (options.cases > 0) {
+    plant(options, Trouble::kHang, "hang", 15s);
+    plant(options, Trouble::kSlowJob, "job 10% slower", 60s);
+    plant(options, Trouble::kSlowVictims, "victims 10% slower", 60s);
+  }
+  count_false_alerts(options);
+  return 0;
+}
+
+}  // namespace
+}  // namespace laggard::tree
+
+int main(int argc, char** argv) try {
+  return laggard::tree::run(argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}
