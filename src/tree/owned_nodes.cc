@@ -50,6 +50,7 @@ void OwnedNodes::reassign() {
   heartbeat_ = 0;
   assigned_at_ = io_.now();
   if (!plan_.has_tree()) return;
+  const bool same_tiles = plan_.tiling() == tiling_;
   const Tiling tiling = tiling_ = plan_.tiling();
   for (uint32_t level = 0; level <= tiling.top().level; ++level) {
     for (uint32_t index = 0; index < tiling.nodes_at(level); ++index) {
@@ -63,7 +64,7 @@ void OwnedNodes::reassign() {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
-      if (old.contains(node)) owned.watch = std::move(old[node].watch);
+      if (same_tiles && old.contains(node)) owned.watch = std::move(old[node].watch);
       if (level == 0 && old.contains(node) && old[node].tile) {
         owned.tile = std::move(old[node].tile);
         owned.tile->widen_credit(plan_.credit_steps());

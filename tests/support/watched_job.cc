@@ -127,7 +127,7 @@ void WatchedJob::wave() {
   progress.set_complete(rows_);
   progress.set_recorded(rows_);
   for (const HeardProcess& process : processes_) {
-    const bool runs = process.state == wire::Rows::RUNNING;
+    const bool runs = process.state == wire::Rows::RUNNING && !process.is_given_up(now_);
     progress.set_running(progress.running() + runs);
     progress.set_active(progress.active() + (runs && process.is_in_touch(now_)));
   }

@@ -240,6 +240,48 @@ TEST_P(Alerts, NameAHostWithHalfOfTheRanksAndNotTheOtherWhenItRecovers) {
   EXPECT_EQ(told(), "slowdown 4-7 n1 solve over");
 }
 
+// Rank 0 is the slowest again then, and in ticks its work grows.
+TEST_P(Alerts, TakeNoRecoveryForASlowdownOfTheOthers) {
+  for (const auto& [ranks, slow] : {std::pair(8U, 4U), {3, 1}, {8, 3}, {8, 6}, {64, 32}}) {
+    for (const float seconds : {0.42F, 0.47F, 0.8F}) {
+      SCOPED_TRACE(fmt::format("{} of {} ranks take {} s", slow, ranks, seconds));
+      start({.ranks = ranks});
+      solve_[0] = 0.34F;
+      step_for(50s);
+      std::fill_n(solve_.rbegin(), slow, seconds);
+      step_for(100s);
+      const int during = job_->alerts().size();
+      std::fill_n(solve_.rbegin(), slow, 0.3F);
+      step_for(3min);
+      EXPECT_EQ(job_->alerts().size(), during) << told();
+      EXPECT_EQ(told().find("open"), std::string::npos) << told();
+      if (2 * slow <= ranks) EXPECT_EQ(during, 1) << told();
+    }
+  }
+}
+
+TEST_P(Alerts, GiveASlowdownAStepOnlyIfTheProgramHasSteps) {
+  step_for(60s);
+  solve_[3] = 0.5F;
+  step_for(60s);
+  ASSERT_EQ(told(), "slowdown 3 n0 solve open");
+  EXPECT_EQ(job_->alerts()[0].has_step(), !GetParam());
+}
+
+TEST_P(Alerts, CallNoRankDeadOrFinishedWhoseStatusIsUnknown) {
+  for (const bool is_lost : {false, true}) {
+    start({});
+    step_for(10s);
+    tamper_with(6, [is_lost](HeardProcess& process) {
+      process.is_lost = is_lost;
+      is_lost ? void(process.heard_at = {}) : void(process.state = wire::Rows::ENDED);
+    });
+    stay(6, Place::kSolve, 15);
+    ASSERT_EQ(told(), is_lost ? "hang 6 n1  open" : "hang 6 n1 solve open");
+    EXPECT_EQ(job_->alerts()[0].whereabouts(0).state(), format::Whereabouts::ENDED);
+  }
+}
+
 TEST_P(Alerts, NameAHostWhoseRanksLieInTwoTilesOnce) {
   start({.ranks = 192, .ranks_a_host = 6, .settings = {.tile_ranks = 64}});
   step_for(60s);

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "format/roll.h"
 #include "model/sequences.h"
 #include "tree/alerts/stays.h"
 #include "tree/alerts/symptoms.h"
@@ -76,6 +77,21 @@ StayList smallest_of(const StayList& stays) {
   return filtered(stays, [&](const Stay* stay) { return size_of(stay) == fewest; });
 }
 
+format::Whereabouts::State state_of(const Stay& stay) {
+  switch (stay.state()) {
+    case Stay::STOPPED:
+      return format::Whereabouts::STOPPED;
+    case Stay::DEAD:
+      return format::Whereabouts::DEAD;
+    case Stay::ENDED:
+      return format::Whereabouts::ENDED;
+    case Stay::FINISHED:
+      return format::Whereabouts::FINISHED;
+    default:
+      return format::Whereabouts::RUNNING;
+  }
+}
+
 format::Whereabouts whereabouts_of(const Stay& stay, const wire::Progress& progress) {
   // The alert's own list has all the ranks that matter.
   constexpr int kMostNumbers = 16;
@@ -83,16 +99,14 @@ format::Whereabouts whereabouts_of(const Stay& stay, const wire::Progress& progr
   *some.mutable_ranks() = stay.party().ranks();
   some.mutable_ranks()->Truncate(std::min(some.ranks_size(), kMostNumbers));
   some.set_count(stay.party().count());
-  some.set_state(stay.state() == Stay::STOPPED    ? format::Whereabouts::STOPPED
-                 : stay.state() == Stay::DEAD     ? format::Whereabouts::DEAD
-                 : stay.state() == Stay::FINISHED ? format::Whereabouts::FINISHED
-                                                  : format::Whereabouts::RUNNING);
-  some.set_region(stay.region());
+  some.set_state(state_of(stay));
+  const bool broke_off = stay.state() == Stay::DEAD || stay.state() == Stay::ENDED;
+  some.set_region(broke_off && stay.region().empty() ? format::kUnknownRegion : stay.region());
   some.set_sampled(std::ranges::any_of(progress.whereabouts(), [&](const format::Whereabouts& of) {
     return of.sampled() && of.region() == stay.region();
   }));
   some.set_wait(stay.state() == Stay::WAITS);
-  if (stay.state() == Stay::DEAD || stay.state() == Stay::FINISHED) return some;
+  if (broke_off || stay.state() == Stay::FINISHED) return some;
   some.set_shortest_ms(stay.shortest_ms());
   some.set_longest_ms(stay.longest_ms());
   return some;
@@ -157,7 +171,8 @@ struct HangJudge::Standstill {
     const net::Time first_waited = longest_of(in(Stay::WAITS));
     for (const StayList& suspects :
          {in(Stay::UNHEARD), recent(in(Stay::DEAD), first_waited),
-          recent(in(Stay::FINISHED), first_waited), smallest_of(in(Stay::WAITS))}) {
+          recent(in(Stay::ENDED), first_waited), recent(in(Stay::FINISHED), first_waited),
+          smallest_of(in(Stay::WAITS))}) {
       if (blamed.empty()) blamed = suspects;
     }
   }

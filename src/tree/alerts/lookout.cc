@@ -36,7 +36,8 @@ bool still_stays(const Alert& hang, const wire::Symptoms& symptoms, int64_t unix
 void Lookout::review(const wire::Progress& progress, bool by_clock, net::Time now,
                      int64_t unix_ms) {
   HangJudge::Verdict verdict = hangs_.review(progress, by_clock, now);
-  const bool has_finished = progress.running() == 0 && !progress.died();
+  const bool has_finished =
+      progress.running() == 0 && !progress.died() && !progress.some_status_unknown();
   bool hangs = false;
   for (Alert& alert : alerts_) {
     if (!is_open(alert, Alert::HANG)) continue;
@@ -44,7 +45,7 @@ void Lookout::review(const wire::Progress& progress, bool by_clock, net::Time no
     // One that has only grown is the same, even if the run's clock has jumped since.
     const bool has_grown = hang_lasted_ > 0s && verdict.lasted + kBeat >= hang_lasted_;
     const bool is_later = !has_grown && verdict.lasted > 0s && progress.silent() == 0 &&
-                          !progress.died() &&
+                          !progress.died() && !progress.has_fresh_death() &&
                           unix_ms - (verdict.lasted + kBeat) / 1ms > alert.raised_unix_ms();
     const bool is_over = has_finished || ((verdict.moves_on || is_later) &&
                                           !still_stays(alert, progress.symptoms(), unix_ms));
@@ -82,7 +83,7 @@ void Lookout::review_slowdowns(const wire::Progress& progress, net::Time now, in
     alert.set_count(slowdown.party().count());
     alert.set_host(slowdown.party().host());
     alert.set_region(slowdown.region());
-    alert.set_step(slowdown.first_step());
+    if (slowdown.has_first_step()) alert.set_step(slowdown.first_step());
     alert.set_excess(slowdown.excess());
     alert.set_leader(slowdown.leader());
     alert.set_recovery_level(slowdown.recovery_level());

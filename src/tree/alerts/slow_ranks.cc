@@ -226,14 +226,17 @@ std::optional<SlowRanks::Finding> SlowRanks::judge(std::vector<uint32_t> places,
       slow_spans.back() + 2 < spans_.size())
     return std::nullopt;
 
-  // Half of the ranks also stand out if the other half has turned quick.
+  // Ranks also stand out if the others have turned quick. Steps show whether their own work has
+  // grown. Ticks do not, since the slowest rank always fills them, so there the waiting must grow.
   const auto work_in = [&](size_t first, size_t end) {
     return quantile(mapped(indexes(first, end), [&](size_t of) { return spans_[of].mean_work; }),
                     0.5);
   };
-  if (2 * places.size() >= whole.ranks.size() &&
-      leader.after * work_in(whole.onset + 1, spans_.size()) <
-          (1 + leader.rise / 2) * leader.before * work_in(0, whole.onset))
+  const double work_before = work_in(0, whole.onset);
+  const double work_after = work_in(whole.onset + 1, spans_.size());
+  if (work_before > 0 && work_after > 0
+          ? leader.after * work_after < (1 + leader.rise / 2) * leader.before * work_before
+          : leader.after < (1 + kLeastLoss / 2) * was_slowest)
     return std::nullopt;
 
   size_t first = slow_spans.front();
@@ -276,6 +279,12 @@ bool SlowRanks::have_most_risen(std::span<const uint32_t> places) const {
     return after[place] > (1 + kLeastRise / 2) * before[place];
   };
   return 3 * filtered(places, has_risen).size() > 2 * places.size();
+}
+
+void SlowRanks::forget_slowdown() {
+  // The first half of that window may still be of the slowdown.
+  const size_t kept = spans_lasting(kRecoveryWindow) / 2;
+  spans_.erase(spans_.begin(), spans_.end() - static_cast<ptrdiff_t>(kept));
 }
 
 bool SlowRanks::has_recovered(std::span<const uint32_t> places, float level) const {

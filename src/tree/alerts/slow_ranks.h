@@ -43,6 +43,8 @@ class SlowRanks {
   bool have_most_risen(std::span<const uint32_t> places) const;
   // Whether those ranks have together been below `level` for long enough.
   bool has_recovered(std::span<const uint32_t> places, float level) const;
+  // Call it then. Against the time of the slowdown, the levels of all other ranks have risen.
+  void forget_slowdown();
 
  private:
   struct Change;

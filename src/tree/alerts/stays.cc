@@ -4,6 +4,7 @@
 #include <map>
 
 #include "tree/alerts/symptoms.h"
+#include "tree/census/whereabouts.h"
 
 namespace laggard::tree {
 namespace {
@@ -61,14 +62,17 @@ void Stays::list(std::span<const HeardProcess> processes, net::Time now, net::Ti
                  wire::Symptoms& symptoms) {
   const auto position_of = [&](const HeardProcess& process, Seen& seen) -> std::optional<Position> {
     const bool runs = process.state == wire::Rows::RUNNING;
-    if (!process.has_known_end() && !(runs && process.is_in_touch(roll_call_at))) return Position{};
+    const bool is_lost = !process.has_known_end() && process.is_given_up(roll_call_at);
+    const bool is_seen = process.is_in_touch(roll_call_at) && process.open_region != kUnknownPlace;
+    if (is_lost) return Position{wire::Stay::ENDED};
+    if (!process.has_known_end() && !(runs && is_seen)) return Position{};
     look(process, now, seen);
     const net::Time unchanged_for =
         seen.changed_after ? now - *seen.changed_after : net::Time(kMaxStepNs);
     if (!runs) {
-      const bool died = process.state == wire::Rows::DIED;
-      return Position{died ? wire::Stay::DEAD : wire::Stay::FINISHED,
-                      died ? process.open() : nullptr, unchanged_for};
+      if (!process.broke_off()) return Position{wire::Stay::FINISHED, nullptr, unchanged_for};
+      return Position{process.state == wire::Rows::DIED ? wire::Stay::DEAD : wire::Stay::ENDED,
+                      process.is_recalled ? nullptr : process.open(), unchanged_for};
     }
     const net::Time still_for = std::min<uint64_t>(process.open_for_ms, unchanged_for / 1ms) * 1ms;
     if (process.stopped) return Position{wire::Stay::STOPPED, process.open(), still_for};

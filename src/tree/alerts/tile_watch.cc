@@ -21,6 +21,8 @@ constexpr size_t kStepsForTheUsual = 15;
 constexpr int kStepsInAPause = 3;
 // If the typical rank does less than this of the mean work, the job stands still and is not slow.
 constexpr float kLeastTypicalLevel = 0.01F;
+// With more undecided time than this share of its work, a rank's work is not known well enough.
+constexpr float kMostUndecided = 0.03F;
 // The main loop, a checkpoint, and one more.
 constexpr size_t kMostPhases = 3;
 // A finding is repeated for so long, so that it outlasts a rest or a failover.
@@ -138,11 +140,14 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
   const size_t ranks = ranks_.count, regions = sums_.size() / ranks;
   std::vector<float> parts(sums_.size());
   std::vector<float>& work = span_.levels = std::vector<float>(ranks);
+  std::vector<float> undecided(ranks);
   // Neighbours mostly share a table.
   for (size_t first = 0, end = 0; first < ranks; first = end) {
     const RegionTable* table = processes[first].table.get();
     while (end < ranks && processes[end].table.get() == table) ++end;
     for (size_t region = 0; table && region < std::min(regions, table->size()); ++region) {
+      for (size_t place = first; place < end && (*table)[region].is_undecided(); ++place)
+        undecided[place] += static_cast<float>(sums_[region * ranks + place]);
       if ((*table)[region].kind != RegionKind::kWork) continue;
       for (size_t place = first; place < end; ++place) {
         const size_t at = region * ranks + place;
@@ -155,7 +160,8 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
     const bool is_whole = rows_read_[place] == steps_read_;
     if (is_whole && ticks_read_ > 0s)
       stays_.note_work(place, work[place] / static_cast<float>(ticks_read_.count()), span_.length);
-    is_whole ? whole.push_back(work[place]) : void(work[place] = 0);
+    const bool is_known = is_whole && undecided[place] <= kMostUndecided * work[place];
+    is_known ? whole.push_back(work[place]) : void(work[place] = 0);
   }
   if (whole.empty()) return;
   const float mean = sum_of(whole, std::identity{}) / static_cast<float>(whole.size());
@@ -170,6 +176,10 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
   Phase& phase = phase_of(parts, processes);
   // In ticks, its first span also holds the end of what came before.
   if (std::exchange(phase.is_new, false) && ticks_read_ > 0s) return;
+  if (std::exchange(phase.is_recovering, false)) {
+    phase.slow_ranks.forget_slowdown();
+    phase.slow_hosts.forget_slowdown();
+  }
   std::optional<SlowRanks::Finding> of_hosts;
   if (hosts_.are_worth_comparing()) {
     Span span = span_;
@@ -233,7 +243,7 @@ void TileWatch::note(const SlowRanks::Finding& finding, std::span<const HeardPro
   const RegionTable* table = processes[finding.leader].table.get();
   if (table && finding.region < table->size())
     slowdown.set_region(std::string((*table)[finding.region].whole()));
-  slowdown.set_first_step(finding.first_step);
+  if (ticks_read_ == 0s) slowdown.set_first_step(finding.first_step);
   slowdown.set_excess(finding.excess);
   slowdown.set_leader(ranks_.first + finding.leader);
   slowdown.set_recovery_level(finding.recovery_level);
@@ -252,15 +262,17 @@ wire::Symptoms TileWatch::symptoms(std::span<const HeardProcess> processes,
   set_passes(symptoms, passes_);
   symptoms.set_usual_step_seconds(usual_step() / 1s);
 
+  bool has_ended_one = false;
   const auto is_over = [&](uint32_t leader, std::span<const uint32_t> places, float level) {
-    return processes[leader - ranks_.first].has_known_end() ||
-           (!phases_.empty() && phases_.front().slow_ranks.has_recovered(places, level));
+    const bool ends = processes[leader - ranks_.first].has_known_end() ||
+                      (!phases_.empty() && phases_.front().slow_ranks.has_recovered(places, level));
+    has_ended_one |= ends;
+    return ends;
   };
   if (found_ &&
-      (elapsed_ - found_->last_seen > kRepeated ||
-       is_over(found_->slowdown.leader(), found_->places, found_->slowdown.recovery_level())))
+      is_over(found_->slowdown.leader(), found_->places, found_->slowdown.recovery_level()))
     found_.reset();
-  if (found_) {
+  if (found_ && elapsed_ - found_->last_seen <= kRepeated) {
     found_->slowdown.set_lasted_ms((elapsed_ - found_->begin) / 1ms);
     *symptoms.add_slowdowns() = found_->slowdown;
   }
@@ -272,9 +284,12 @@ wire::Symptoms TileWatch::symptoms(std::span<const HeardProcess> processes,
     for (const RankRange here : overlap(format::ranks_of(alert), {ranks_}))
       append(places, indexes(here.first - ranks_.first, here.end() - ranks_.first));
     if (places.empty()) places = {alert.leader() - ranks_.first};  // The list was cut short.
-    if (is_over(alert.leader(), places, alert.recovery_level()))
+    if (std::ranges::count(recovered_, alert.leader()) > 0 ||
+        is_over(alert.leader(), places, alert.recovery_level()))
       symptoms.add_recovered(alert.leader());
   }
+  recovered_.assign(symptoms.recovered().begin(), symptoms.recovered().end());
+  if (has_ended_one && !phases_.empty()) phases_.front().is_recovering = true;
   return symptoms;
 }
 

@@ -40,6 +40,7 @@ class TileWatch {
     SlowRanks slow_ranks{};
     SlowRanks slow_hosts{};
     bool is_new = true;
+    bool is_recovering = false;  // A slowdown has ended since its last span.
   };
 
   bool can_afford(uint64_t step, net::Time length, size_t regions);
@@ -74,7 +75,8 @@ class TileWatch {
     net::Time begin{};
     net::Time last_seen{};
   };
-  std::optional<Found> found_;
+  std::optional<Found> found_;       // Until it is over.
+  std::vector<uint32_t> recovered_;  // The leaders of alerts that the root has yet to end.
 };
 
 }  // namespace laggard::tree
