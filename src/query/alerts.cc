@@ -9,6 +9,7 @@
 #include "model/sequences.h"
 #include "model/text.h"
 #include "query/selection.h"
+#include "query/trace.h"
 #include "query/whereabouts.h"
 
 namespace laggard::query {
@@ -38,6 +39,13 @@ Json text_or_null(const std::string& bytes) {
 }
 
 }  // namespace
+
+const Alert* last_hang(const Trace& trace) {
+  const auto hang = std::ranges::find_if(trace.alerts(), [](const Alert& alert) {
+    return alert.kind() == Alert::HANG && format::is_open(alert);
+  });
+  return trace.ended() && hang != trace.alerts().end() ? &*hang : nullptr;
+}
 
 const char* kind_name(const Alert& alert) {
   return alert.kind() == Alert::HANG ? "hang" : "slowdown";

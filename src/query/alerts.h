@@ -10,6 +10,11 @@
 
 namespace laggard::query {
 
+class Trace;
+
+// The hang that was still open when the run ended. Null if there was none.
+const format::Alert* last_hang(const Trace& trace);
+
 // "hang" or "slowdown"
 const char* kind_name(const format::Alert& alert);
 

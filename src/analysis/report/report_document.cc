@@ -23,7 +23,13 @@ constexpr double kLeastMentioned = 0.01;
 constexpr double kLeadingShare = 0.35;
 
 Section opening(const Report& report) {
-  return {"", flattened<std::string>({{headline(report)}, notes(report)})};
+  Section section = {"", flattened<std::string>({{headline(report)}, notes(report)})};
+  // The steps before a hang may well have been fine, which is then not the news.
+  if (const format::Alert* hang = query::last_hang(report.trace)) {
+    section.lines.insert(section.lines.begin(),
+                         "The run ended while it hung. " + query::alert_story(*hang));
+  }
+  return section;
 }
 
 Section causes(const Report& report, size_t rows) {

@@ -255,7 +255,7 @@ TEST_P(Alerts, TakeNoRecoveryForASlowdownOfTheOthers) {
       step_for(3min);
       EXPECT_EQ(job_->alerts().size(), during) << told();
       EXPECT_EQ(told().find("open"), std::string::npos) << told();
-      if (2 * slow <= ranks) EXPECT_EQ(during, 1) << told();
+      EXPECT_TRUE(during == 1 || 2 * slow > ranks) << told();
     }
   }
 }

@@ -140,6 +140,9 @@ std::optional<SlowRanks::Finding> SlowRanks::take(Span span, std::span<const flo
   const size_t onset = spans_.size() - window - 1;
   const std::optional<Change> whole = change_at(onset, scales_.front().spans);
   if (!whole) return std::nullopt;
+  peaks_.resize(spans_.back().levels.size());
+  for (const Change::Rank& rank : whole->ranks)
+    peaks_[rank.place] = std::max(peaks_[rank.place], rank.before);
 
   std::optional<Finding> finding;
   for (Scale& scale : scales_) {
@@ -228,15 +231,18 @@ std::optional<SlowRanks::Finding> SlowRanks::judge(std::vector<uint32_t> places,
 
   // Ranks also stand out if the others have turned quick. Steps show whether their own work has
   // grown. Ticks do not, since the slowest rank always fills them, so there the waiting must grow.
+  // And a rank that has been waiting for slower ones must do more than return to an earlier level.
   const auto work_in = [&](size_t first, size_t end) {
     return quantile(mapped(indexes(first, end), [&](size_t of) { return spans_[of].mean_work; }),
                     0.5);
   };
   const double work_before = work_in(0, whole.onset);
   const double work_after = work_in(whole.onset + 1, spans_.size());
+  const bool has_returned =
+      leader.before < 1 - kLeastLoss && leader.after < (1 + kLeastLoss) * peaks_[leader.place];
   if (work_before > 0 && work_after > 0
           ? leader.after * work_after < (1 + leader.rise / 2) * leader.before * work_before
-          : leader.after < (1 + kLeastLoss / 2) * was_slowest)
+          : leader.after < (1 + kLeastLoss / 2) * was_slowest || has_returned)
     return std::nullopt;
 
   size_t first = slow_spans.front();
@@ -285,6 +291,7 @@ void SlowRanks::forget_slowdown() {
   // The first half of that window may still be of the slowdown.
   const size_t kept = spans_lasting(kRecoveryWindow) / 2;
   spans_.erase(spans_.begin(), spans_.end() - static_cast<ptrdiff_t>(kept));
+  peaks_.clear();
 }
 
 bool SlowRanks::has_recovered(std::span<const uint32_t> places, float level) const {

@@ -77,6 +77,7 @@ class SlowRanks {
   uint64_t spans_taken_ = 0;
   std::array<Scale, 3> scales_ = {{{SIZE_MAX / 2}, {4}, {1}}};
   uint64_t settles_after_ = 0;  // So many spans taken: the last finding is then out of sight.
+  std::vector<float> peaks_;    // By rank: the highest level that it has held.
   // Means of the parts, over the last few spans and over many.
   std::vector<float> recent_parts_;
   std::vector<float> usual_parts_;
