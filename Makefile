@@ -77,7 +77,7 @@ build-sanitized:
 	$(call compile,build-sanitize,$(SANITIZE),all)
 
 conda-packages:
-	packages/install-conda tarball openmpi python3.8 python3.10 python3.12 python3.13 python3.15
+	packages/install-conda tarball openmpi python3.8 python3.10 python3.12 python3.13 python3.15 torch
 
 build-portable: conda-packages tarball
 	packages/install build test portable

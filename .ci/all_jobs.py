@@ -44,7 +44,7 @@ def suites() -> list[Job]:
                    results=SOURCE / folder / "results")
 
     return [
-        suite("test", "build", [PRODUCT]),
+        suite("test", "build", [PRODUCT, "build/conda"]),
         suite("sanitize", "build-sanitize", [SANITIZED], Kind.SANITIZED),
         suite("portable", "build-tarball", [PRODUCT, "build/tarball", "build/aarch64"]),
     ]

@@ -37,6 +37,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [knowing-libraries](knowing-libraries.md): A library is known by its symbols, and time in a GPU's is marked.
 - [waits-by-phase](waits-by-phase.md): A wait in a shared routine is named after the phase that waited.
 - [python-from-outside](python-from-outside.md): The agent reads Python's frames.
+- [pytorch-hooks](pytorch-hooks.md): How an unmodified PyTorch job is traced, and how workers of `multiprocessing` finish.
 - [gpu-time](gpu-time.md): CUPTI or a hook on the driver, which is still to be measured.
 - [counting-changes-no-time](counting-changes-no-time.md): Counting changes no time.
 - [tail-in-a-full-ring](tail-in-a-full-ring.md): A tail is kept apart from the steps that a full ring merges.

@@ -10,7 +10,7 @@ import time
 import pytest
 from internal_errors import MARK as INTERNAL_ERROR, internal_errors_in
 from stores import Stores
-from under_test import BUILD, HUNG_SECONDS, LAGGARD, SANITIZED, WHY_UNSANITIZED
+from under_test import BUILD, HUNG_SECONDS, LAGGARD, SANITIZED, SOURCE, WHY_UNSANITIZED
 
 
 class Laggard:
@@ -99,6 +99,13 @@ def samples(tmp_path_factory):
     folder = tmp_path_factory.mktemp("samples")
     subprocess.run([BUILD / "sample_traces", folder], check=True)
     return folder
+
+
+@pytest.fixture
+def torch(monkeypatch):
+    """Installs conda-forge's PyTorch as under_test.TORCH, unless it is there."""
+    subprocess.run(["flock", "packages/conda/torch.txt", "packages/install-conda", "torch"], cwd=SOURCE, check=True)
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
 
 
 @pytest.fixture

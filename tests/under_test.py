@@ -8,6 +8,8 @@ import pytest
 SOURCE = Path(__file__).resolve().parent.parent
 LAGGARD = Path(os.environ.get("LAGGARD", SOURCE / "build" / "laggard")).resolve()
 BUILD = LAGGARD.parent
+# `packages/install-conda torch` makes this.
+TORCH = SOURCE / "build-conda" / "torch" / "bin"
 
 SANITIZED = any(b"__asan_init" in library.read_bytes() for library in BUILD.glob("liblaggard.so"))
 WHY_UNSANITIZED = "a sanitized library cannot be loaded into an ordinary program"

@@ -18,5 +18,26 @@ foreach(source ${sources})
   configure_file(${source} ${package}/${name} COPYONLY)
 endforeach()
 
+# What `laggard run` puts on PYTHONPATH. It shares no folder with the package, which a job need not have.
+set(startup ${PROJECT_BINARY_DIR}/python-startup)
+file(GLOB_RECURSE hooks CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/startup startup/*.py)
+foreach(name ${hooks})
+  configure_file(startup/${name} ${startup}/${name} COPYONLY)
+endforeach()
+foreach(name _recorder.py _workers.py)
+  configure_file(laggard/${name} ${startup}/_laggard_torch/${name} COPYONLY)
+endforeach()
+
+set(recorder liblaggard.so.${LAGGARD_MAJOR_VERSION})
+set(recorders ${package}/${recorder} ${startup}/_laggard_torch/${recorder})
+foreach(copy ${recorders})
+  add_custom_command(OUTPUT ${copy} DEPENDS laggard_shared
+                     COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:laggard_shared> ${copy})
+endforeach()
+add_custom_target(laggard_python_recorder DEPENDS ${recorders})
+add_dependencies(laggard_python laggard_python_recorder)
+add_dependencies(laggard laggard_python_recorder)
+
+install(DIRECTORY ${startup} DESTINATION ${CMAKE_INSTALL_LIBDIR}/laggard PATTERN __pycache__ EXCLUDE)
 install(TARGETS laggard_python laggard_analyst DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
-install(FILES ${sources} DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
+install(FILES ${sources} ${package}/${recorder} DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)

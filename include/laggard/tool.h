@@ -50,11 +50,18 @@ LAGGARD_API void laggard_lend(laggard_loan* loan);
 /* Any thread: the ring's OpenPiece, or null before set-up. It stays in place. */
 LAGGARD_API void* laggard_live_piece(void);
 
+/* How often a step has been ended, by anyone. Steps that are summed count one by one. */
+LAGGARD_API int64_t laggard_ended_steps(void);
+
 /* Has the recording thread call `hook` whenever it is about to end a step. */
 LAGGARD_API void laggard_before_steps(void (*hook)(void));
 /* Likewise when it is about to finish, also by an exit. An exit then finishes only after the
  * program's handlers. NULL takes all that back, and amid such an exit it finishes at once. */
 LAGGARD_API void laggard_before_finish(void (*hook)(void));
+
+/* While it is wanted, SIGTERM finishes the recording before it ends the process. A handler of the
+ * program's own stays as it is. The recording thread must make no recording call meanwhile. */
+LAGGARD_API void laggard_finish_if_terminated(int is_wanted);
 
 /* The number of the thread that set the recorder up, as gettid gives it, or 0. Any thread. */
 LAGGARD_API int laggard_thread(void);

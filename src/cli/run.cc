@@ -28,6 +28,7 @@ struct Flags {
   bool no_mpi = false;
   std::string mpi_step;
   bool kokkos = false;
+  bool no_torch = false;
   uint32_t sum_steps = 0;
   std::string host_launcher;
   launch::TracerOptions tracer;
@@ -126,6 +127,7 @@ launch::Variables variables_for(const Flags& flags, launch::Launcher launcher,
   if ((asked_for_mpi || (!flags.no_mpi && !LAGGARD_SANITIZED)) && can_preload()) {
     preload(launcher, command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
+    if (!flags.no_torch) variables["LAGGARD_PYTHON_STARTUP"] = own_file("laggard/python-startup");
     calm_sanitizer(launcher, command, variables);
   }
   if (flags.kokkos) add_kokkos_tool(launcher, command, variables);
@@ -190,8 +192,9 @@ void define(CLI::App& app, Flags& flags) {
             "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]");
   app.add_flag("--mpi-bytes", flags.mpi_bytes, "Count the bytes that each rank sends");
   app.add_flag("--no-mpi", flags.no_mpi,
-               "Preload nothing, and leave the program's MPI calls untimed")
+               "Preload nothing, and leave the program's MPI calls and PyTorch untimed")
       ->excludes("--mpi", "--mpi-step", "--mpi-bytes");
+  app.add_flag("--no-torch", flags.no_torch, "Leave PyTorch untimed");
   app.add_flag("--kokkos", flags.kokkos, "Record the program's Kokkos regions");
   add_number(app, "--sum-steps", 1, 1'000'000'000, flags.sum_steps,
              "Record this many short steps as one")

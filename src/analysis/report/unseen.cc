@@ -23,6 +23,18 @@ void add_gpu(const Report& report, std::vector<Unseen>& all) {
   });
   std::ranges::stable_sort(columns, std::greater{}, mean_ns);
   const double share = report.share_of_run(sum_of(columns, mean_ns));
+  // A PyTorch job on GPUs leaves all time in which it may be waiting for them out of its regions.
+  const double untimed = report.share_of_run(report.account.untimed_ns);
+  if (untimed >= std::max(share, kLeastHiding) &&
+      std::ranges::any_of(report.trace.regions(), &Region::may_hold_gpu_time)) {
+    all.push_back(
+        {"gpu",
+         fmt::format("The trace does not see the GPU, so the {} of the run that is in no region "
+                     "may be kernels at work or waits for other processes. A host's delay costs "
+                     "nothing while its GPU has work, so the savings may be less than stated.",
+                     percent_text(untimed))});
+    return;
+  }
   if (share < kLeastHiding) return;
   all.push_back(
       {"gpu", fmt::format("The trace does not see the GPU. Up to {} of the run, in {}, may be "

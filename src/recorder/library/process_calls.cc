@@ -405,6 +405,11 @@ void laggard_lend(laggard_loan* loan) {
 
 void* laggard_live_piece(void) { return laggard::open_piece; }
 
+int64_t laggard_ended_steps(void) {
+  auto* const recording = own_recorder();
+  return recording != nullptr ? static_cast<int64_t>(recording->ended_steps()) : 0;
+}
+
 int laggard_thread(void) { return laggard::recording_thread; }
 
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }

@@ -124,6 +124,7 @@ class Recorder {
   bool has_levels_without_steps() const {
     return set_levels_ != 0 && pieces_.ring().steps() + summed_steps_ == 0;
   }
+  uint64_t ended_steps() const { return pieces_.ring().steps() * sum_steps_ + summed_steps_; }
   void set_label(int64_t label);
 
   // Unless it is `within` them, a step's end closes the regions that are not lasting.
