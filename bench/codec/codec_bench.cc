@@ -114,7 +114,8 @@ int main(int argc, char** argv) try {
   app.add_option("timings", options.path, "A .npy or CSV file, as for replay")->required();
   app.add_option("--wait-regions", options.replay.wait_regions, "Such as 7,32-36")->delimiter(',');
   app.add_option("--tile-ranks", options.tile_ranks)->check(CLI::Range(1, 8192));
-  app.add_option("--block-steps", options.block_steps)->check(CLI::Range(1U, laggard::kBlockSteps));
+  app.add_option("--block-steps", options.block_steps)
+      ->check(CLI::Range(1U, laggard::kMaxBlockWindows));
   app.add_option("--window-ppm", options.bounds.window_ppm, "The bound, of the window's maximum");
   app.add_option_function<uint32_t>(
       "--region-ppm",

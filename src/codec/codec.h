@@ -66,7 +66,7 @@ struct Overview {
 
 // Some of a tile's values. By default, all.
 struct TilePart {
-  std::bitset<kBlockSteps> windows = ~std::bitset<kBlockSteps>();
+  std::bitset<kMaxBlockWindows> windows = ~std::bitset<kMaxBlockWindows>();
   std::bitset<kMaxRegions> regions = ~std::bitset<kMaxRegions>();
   RankRange ranks = {0, kMaxRanks};
 };

@@ -129,7 +129,7 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   require(shape.counts.size() <= kMaxBlockCounts);
   for (const std::string& name : shape.counts) require(std::ranges::count(shape.counts, name) == 1);
   const uint64_t most_steps =
-      shape.step_lists || shape.step_shifts ? kBlockSteps : kMaxWideBlockSteps;
+      shape.step_lists || shape.step_shifts ? kMaxBlockWindows : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();
   const auto width_up_to = [&](uint64_t end) -> uint64_t {
@@ -152,7 +152,7 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
     step += gap.steps();
   }
   save_until(next_step);
-  require(shape.windows.size() <= kBlockSteps &&
+  require(shape.windows.size() <= kMaxBlockWindows &&
           std::cmp_greater_equal(shape.windows.size(), block.window_widths_size()));
   require(!shape.work_steps || (shape.step_lists && shape.widened()));
   return shape;

@@ -158,7 +158,7 @@ struct BlockShape {
   // Whether every value of work is stored for each single step.
   bool has_work_steps() const { return work_steps || !widened(); }
   // Then single steps keep only their labels: no tallies, stalls or times.
-  bool wide() const { return saved_steps() > kBlockSteps; }
+  bool wide() const { return !step_lists && !step_shifts && saved_steps() > kBlockSteps; }
 };
 
 }  // namespace laggard

@@ -23,11 +23,14 @@ inline constexpr uint32_t kMaxRowValues = kMaxProcessRegions + kMaxProcessCounts
 // 39 hours in one region of one step. A block's worth of such values is still exact in a double.
 inline constexpr int64_t kMaxStepNs = (int64_t{1} << 47) - 1;
 
+// The steps of a usual block, and the most in a window whose steps keep anything of their own.
 inline constexpr uint32_t kBlockSteps = 64;
-// A wide block has more steps than that, in at most kBlockSteps windows.
+// A long block has up to so many steps, and no block has more windows.
+inline constexpr uint32_t kMaxBlockWindows = 256;
+// A wide block keeps nothing of its single steps, and has more than kBlockSteps of them.
 inline constexpr uint32_t kMaxWideBlockSteps = 1U << 14;
 // What a ring must hold beside the block in progress: two minutes at ten steps a second, and the
-// two blocks that may be on their way when an outage begins.
+// steps that pass while the block before is being saved, when an outage begins.
 inline constexpr uint32_t kOutageSteps = 1200 + 2 * kBlockSteps;
 inline constexpr uint32_t kSlowest = 10;
 inline constexpr size_t kMaxBlockBytes = size_t{96} << 20;

@@ -29,7 +29,7 @@ Summary read_summary(const Trace& trace, size_t block);
 // Some of a tile's values.
 struct TileSelection {
   std::vector<size_t> columns;  // The trace's.
-  std::bitset<kBlockSteps> planes = ~std::bitset<kBlockSteps>();
+  std::bitset<kMaxBlockWindows> planes = ~std::bitset<kMaxBlockWindows>();
   RankRange ranks = {0, kMaxRanks};
 };
 

@@ -200,7 +200,7 @@ void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection&
     (block.has_steps_of(column) ? stored : summed).columns.push_back(column);
   if (!stored.columns.empty()) {
     TileSelection single = stored;
-    for (size_t step = 0; step < kBlockSteps; ++step) {
+    for (size_t step = 0; step < kMaxBlockWindows; ++step) {
       const bool alone = step < block.times.size() && block.window_of_step(step).steps.count == 1;
       (alone ? stored : single).planes.reset(step);
     }
@@ -209,8 +209,8 @@ void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection&
   }
   if (summed.columns.empty()) return;
 
-  std::array<std::vector<size_t>, kBlockSteps> wanted;  // Planes, by their window.
-  for (size_t i = 0; i < std::min<size_t>(kBlockSteps, block.times.size() - first_step_plane);
+  std::array<std::vector<size_t>, kMaxBlockWindows> wanted;  // Planes, by their window.
+  for (size_t i = 0; i < std::min<size_t>(kMaxBlockWindows, block.times.size() - first_step_plane);
        ++i) {
     if (!part.planes[i]) continue;
     const size_t window = block.window_of_step(first_step_plane + i).plane;

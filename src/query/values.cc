@@ -74,7 +74,7 @@ void visit_tile(const Trace& trace, const Selection& selection, const BlockReade
   const RankRange ranks = selection.span_in(trace.tiling().ranks_of({0, tile}));
   const size_t plane_bytes = sizeof(int64_t) * ranks.count * selection.columns.size();
   const size_t most_planes = std::clamp<size_t>(
-      BorrowedGrid::kMostBytes / std::max<size_t>(plane_bytes, 1), 1, kBlockSteps);
+      BorrowedGrid::kMostBytes / std::max<size_t>(plane_bytes, 1), 1, kMaxBlockWindows);
   const auto selected = [&](StepRange steps) { return steps.overlaps(selection.steps); };
   const size_t end = stored.rend() - std::find_if(stored.rbegin(), stored.rend(), selected);
   for (size_t first = std::ranges::find_if(stored, selected) - stored.begin(); first < end;

@@ -16,6 +16,7 @@ constexpr uint32_t kLeastPeers = 128;
 // A block has room for so many stalls a step, and one more for each kRanksPerStall ranks.
 constexpr uint32_t kStallsPerStep = 6;
 constexpr uint32_t kRanksPerStall = 640;
+constexpr uint32_t kMostStallsPerStep = 64;
 constexpr uint32_t kLeastRoomSteps = 32;    // A shorter block has as much.
 constexpr uint32_t kLastResortStalls = 32;  // When the budget is nearly spent.
 
@@ -166,11 +167,16 @@ std::vector<std::span<const Stall>> streaks_in(std::vector<Stall>& stalls) {
   return streaks;
 }
 
+uint32_t most_stored_stalls(const BlockShape& shape) {
+  return kMostStallsPerStep *
+         std::clamp<size_t>(shape.saved_steps(), kBlockSteps, kMaxBlockWindows);
+}
+
 uint32_t stall_limit(const BlockShape& shape) {
   if (shape.widened() && !shape.step_lists) return kLastResortStalls;
   const uint32_t each_step =
-      std::min(kStallsPerStep + shape.tiling.ranks / kRanksPerStall, kMostStalls / kBlockSteps);
-  return each_step * std::clamp<uint32_t>(shape.saved_steps(), kLeastRoomSteps, kBlockSteps);
+      std::min(kStallsPerStep + shape.tiling.ranks / kRanksPerStall, kMostStallsPerStep);
+  return each_step * std::clamp<uint32_t>(shape.saved_steps(), kLeastRoomSteps, kMaxBlockWindows);
 }
 
 void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
@@ -190,7 +196,8 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
     // one region's values prove a lag in several. The block's own bounds have no say, so that it
     // keeps the same stalls on any budget.
     const size_t most =
-        shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
+        shape.widened() ? 0
+                        : std::min(kRoomWithLone * summary.most_stalls, most_stored_stalls(shape));
     for (const ErrorBounds& bounds : {ErrorBounds{}, ErrorBounds{.region_ppm = std::nullopt}}) {
       keep(most, [&](std::span<const Stall> of) {
         return of.size() <= kLongestLone && !of[0].recurs &&
@@ -200,7 +207,7 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
     summary.stalls_dropped |= kept.size() < summary.stalls.size();
     summary.stalls = std::move(kept);
   }
-  LAGGARD_CHECK(summary.stalls.size() <= kMostStalls);
+  LAGGARD_CHECK(summary.stalls.size() <= most_stored_stalls(shape));
   std::ranges::sort(summary.stalls);
 }
 

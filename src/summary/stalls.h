@@ -12,7 +12,7 @@
 namespace laggard {
 
 // The stored form allows this many in a block. stall_limit() is never more.
-inline constexpr uint32_t kMostStalls = 4096;
+uint32_t most_stored_stalls(const BlockShape& shape);
 
 // Ratio counts besides excess, or noise in large regions would crowd out stalls in small ones.
 double severity_of(double ns, double usual_ns, double excess_ns);

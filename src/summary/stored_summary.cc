@@ -195,6 +195,7 @@ class SummaryCoder {
 
   // `steps` has no planes if the block keeps no lists for its steps.
   void code_stalls(std::vector<Stall>& stalls, const Tallies& steps) {
+    const size_t most = most_stored_stalls(shape_);
     size_t next = 0;
     size_t plane = 0;
     for (const StepRange& window : shape_.windows) {
@@ -202,7 +203,7 @@ class SummaryCoder {
         const size_t first = next;
         while (coder_.bit(more_stalls_[std::min<size_t>(next - first, 3)],
                           next < stalls.size() && stalls[next].step == step)) {
-          require_sound(next < kMostStalls);
+          require_sound(next < most);
           if (!Coder::kWrites) stalls.push_back({.step = step});
           const Stall before = next > 0 ? stalls[next - 1] : Stall{};
           code_stall(stalls[next], before, steps.planes() > 0 ? &steps.at(plane, 0) : nullptr);

@@ -223,7 +223,7 @@ Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scop
 }
 
 Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,
-                std::bitset<kBlockSteps> planes) {
+                std::bitset<kMaxBlockWindows> planes) {
   const Tallies& windows = reader.summary().windows;
   Grid sums(1, trace.regions().size(), {0, trace.ranks()});
   for (size_t plane = 0; plane < windows.planes(); ++plane) {
@@ -282,7 +282,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
     sketch.neighbours = std::move(overview.groups);
     sketch.means = RoughTimes(overview.mean_ns.begin(), overview.mean_ns.end());
   } else if (series == kTotalWork && scope == kAllRanks) {
-    sketch.rank_sums = sum_listed(trace, reader, ~std::bitset<kBlockSteps>());
+    sketch.rank_sums = sum_listed(trace, reader, ~std::bitset<kMaxBlockWindows>());
   }
   return sketch;
 }

@@ -119,7 +119,7 @@ Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scop
 
 // One plane: each rank's sum over some of a block's windows. The lists must hold every rank.
 Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,
-                std::bitset<kBlockSteps> planes);
+                std::bitset<kMaxBlockWindows> planes);
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
 // `ranks` lie in one tile of the reader's block.

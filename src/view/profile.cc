@@ -84,7 +84,7 @@ Profile sum_windows(const query::Trace& trace, const query::BlockReader& reader,
                     std::span<const query::Window> windows, Depth depth) {
   Profile part;
   part.regions.resize(trace.regions().size());
-  std::bitset<kBlockSteps> planes;
+  std::bitset<kMaxBlockWindows> planes;
   for (const query::Window& window : windows) {
     if (!window.saved()) continue;
     part.saved_steps += window.steps.count;

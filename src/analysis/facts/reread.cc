@@ -172,7 +172,7 @@ class BlockRereader {
   const query::BlockReader reader_;
   query::TileSelection part_ = {{}, {}};
   std::set<size_t> columns_;
-  std::array<std::vector<std::pair<Sheet*, size_t>>, kBlockSteps> places_;  // By row.
+  std::array<std::vector<std::pair<Sheet*, size_t>>, kMaxBlockWindows> places_;  // By row.
   std::mutex mutex_;
 };
 

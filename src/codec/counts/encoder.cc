@@ -33,8 +33,8 @@ class TrueCounts {
             (2 * tolerance_at(window, count) + 1) / mean};
   }
 
-  std::bitset<kBlockSteps> fresh_windows(size_t count) {
-    std::bitset<kBlockSteps> fresh;
+  std::bitset<kMaxBlockWindows> fresh_windows(size_t count) {
+    std::bitset<kMaxBlockWindows> fresh;
     const auto steps_of = [&](size_t window) {
       return static_cast<double>(shape_.windows[window].count);
     };
@@ -85,16 +85,16 @@ std::vector<Guide> largest_work(const BlockShape& shape, const Tallies& times) {
 std::vector<Guide> best_guides(const Outline& outline, TrueCounts& truth, size_t count,
                                const GuideLines& times) {
   std::vector<TrueLine> lines;
-  for (size_t window = 0; window < kBlockSteps; ++window) {
+  for (size_t window = 0; window < kMaxBlockWindows; ++window) {
     if (outline.fresh[window]) lines.push_back(truth.line(window, count));
   }
   return lines.empty() ? std::vector<Guide>() : fit_guides(lines, outline.guides, times);
 }
 
-std::bitset<kBlockSteps> sample_of(const std::bitset<kBlockSteps>& windows) {
+std::bitset<kMaxBlockWindows> sample_of(const std::bitset<kMaxBlockWindows>& windows) {
   const size_t stride = (windows.count() + kMostSampleLines - 1) / kMostSampleLines;
-  std::bitset<kBlockSteps> sample;
-  for (size_t window = 0, seen = 0; window < kBlockSteps; ++window)
+  std::bitset<kMaxBlockWindows> sample;
+  for (size_t window = 0, seen = 0; window < kMaxBlockWindows; ++window)
     sample[window] = windows[window] && seen++ % stride == 0;
   return sample;
 }
@@ -133,7 +133,7 @@ std::string encode_counts(const BlockShape& shape, const Summary& summary, const
   const std::vector<Guide> candidates = largest_work(shape, summary.windows);
   std::vector<Outline> outlines;
   for (size_t count = 0; count < counts.regions(); ++count) {
-    const std::bitset<kBlockSteps> fresh = truth.fresh_windows(count);
+    const std::bitset<kMaxBlockWindows> fresh = truth.fresh_windows(count);
     const Outline sample{sample_of(fresh), candidates};
     GuideLines true_times(shape, summary.windows);
     true_times.fetch({&sample, 1}, read_true_times);

@@ -29,7 +29,8 @@ struct Guide {
 struct Outline {
   static constexpr size_t kMostGuides = 8;
 
-  std::bitset<kBlockSteps> fresh;  // The windows that are predicted anew. Others go on as before.
+  std::bitset<kMaxBlockWindows>
+      fresh;  // The windows that are predicted anew. Others go on as before.
   std::vector<Guide> guides;
 };
 

@@ -15,7 +15,7 @@ class Output {
   // `windows` has the tile's shape.
   explicit Output(Grid& windows) : part_{.ranks = windows.ranks()}, grid_(&windows) {}
   Output(const Tile& tile, const TilePart& part, const TakeLine& take)
-      : part_{part.windows & TilePart().windows >> (kBlockSteps - tile.frame.windows()),
+      : part_{part.windows & TilePart().windows >> (kMaxBlockWindows - tile.frame.windows()),
               part.regions & TilePart().regions >> (kMaxRegions - tile.frame.regions()),
               part.ranks.within(tile.ranks)},
         take_(&take),

@@ -58,8 +58,7 @@ float sum_strip(size_t count, Value value) {
 
 WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const Phase& phase,
                                const Lines& work) {
-  const auto size_of = [](WindowSet era) { return std::popcount(era); };
-  const auto windows = windows_in(std::ranges::max(pass.factors.eras(), {}, size_of));
+  const auto windows = std::ranges::max(pass.factors.eras(), {}, &WindowSet::count).list();
   const auto samples = spread(windows.size(), kErrorSamples);
   const auto count = static_cast<float>(samples.size());
   Lines& errors = kept_values;
@@ -88,9 +87,9 @@ WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const
 
 EraWaitFit::EraWaitFit(const Tile& tile, const TileSource& source, const EraWait& wait)
     : wait_(wait), values_(kept_values), windows_(wait.clocks.usual()) {
-  LAGGARD_CHECK(wait.live != 0 && wait.lattices.size() == windows_);
+  LAGGARD_CHECK(!wait.live.empty() && wait.lattices.size() == windows_);
   const size_t region = wait.phase.wait;
-  const std::vector<size_t> live = windows_in(wait.live);
+  const std::vector<size_t> live = wait.live.list();
   samples_ = {live.front(), live[live.size() / 2], live.back()};
   const ConstLine middle = source.capped(wait.clocks.windows[samples_[1]], region);
   std::vector<ConstLine> values(windows_, middle);
@@ -112,7 +111,7 @@ EraWaitFit::EraWaitFit(const Tile& tile, const TileSource& source, const EraWait
 }
 
 void EraWaitFit::choose_step(float unit_ns, float noise) {
-  const float windows = std::popcount(wait_.live);
+  const float windows = wait_.live.count();
   const float step = greater(kRoomWithoutNoise - kRoomTakenByNoise * noise, kStepOfNoise * noise) *
                      std::pow(kTypicalEra / windows, kPowerOfLength);
   plan_.step = std::max(sixteenths(step) - 1, 0);
@@ -169,25 +168,24 @@ WindowSet EraWaitFit::doubtful_lanes(uint32_t rank, const Strip& predicted) cons
     alignas(64) std::array<uint8_t, kMaxStrip> flags;
     for_strip(windows_,
               [&](size_t lane) { flags[lane] = doubtful(lane, values[lane], predicted[lane]); });
-    return bits_of(flags.data(), windows_);
+    return WindowSet::flagged(flags.data(), windows_);
   });
 }
 
 int64_t EraWaitFit::offset(uint32_t rank, const Strip& predicted, bool open) {
   doubtful_ = doubtful_lanes(rank, predicted);
-  return offset_ = doubtful_ == 0 && !open ? 0 : best_offset(rank, predicted, open);
+  return offset_ = doubtful_.empty() && !open ? 0 : best_offset(rank, predicted, open);
 }
 
 void EraWaitFit::find_corrections(uint32_t rank, const Strip& predicted,
                                   Corrections& corrections) const {
   const ConstLine values = values_[rank];
-  WindowSet lanes = offset_ == 0 ? doubtful_ : doubtful_lanes(rank, predicted);
-  corrections.lanes = 0;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const size_t lane = first_of(lanes);
+  const WindowSet lanes = offset_ == 0 ? doubtful_ : doubtful_lanes(rank, predicted);
+  corrections.lanes = {};
+  lanes.for_each([&](size_t lane) {
     corrections.strides[lane] = lines_[lane].strides(rank, values[lane], predicted[lane]);
-    corrections.lanes |= WindowSet{corrections.strides[lane] != 0} << lane;
-  }
+    corrections.lanes.add(lane, corrections.strides[lane] != 0);
+  });
 }
 
 }  // namespace laggard::codec

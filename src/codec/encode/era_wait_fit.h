@@ -44,7 +44,7 @@ class EraWaitFit {
   std::array<size_t, 3> samples_{};  // Live lanes.
   // Of the rank in hand.
   int64_t offset_ = 0;
-  WindowSet doubtful_ = 0;  // Without the offset.
+  WindowSet doubtful_;  // Without the offset.
 };
 
 }  // namespace laggard::codec

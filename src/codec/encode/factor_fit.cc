@@ -55,47 +55,83 @@ SquareMatrix distances_between(size_t windows, size_t count) {
   return squares;
 }
 
-// Each set lies under its first window.
-std::pair<size_t, size_t> closest_sets(std::span<const WindowSet> sets, SquareMatrix& loss) {
-  std::pair<size_t, size_t> closest;
-  float least = 0;
-  for (size_t a = 0; a < sets.size(); ++a) {
-    for (size_t b = a + 1; b < sets.size() && sets[a] != 0; ++b) {
-      if (sets[b] == 0) continue;
-      const bool touch = ((sets[a] << 1 | sets[a] >> 1) & sets[b]) != 0;
-      const float cost = loss(a, b) * (touch ? 1 : kApartPenalty);
-      if (closest.second != 0 && cost >= least) continue;
-      closest = {a, b};
-      least = cost;
+// Ward's clustering: joins the two sets of windows whose common mean loses least, again and again.
+// Each set lies under its first window, and remembers the closest of the later ones.
+class WindowJoiner {
+ public:
+  explicit WindowJoiner(SquareMatrix loss)
+      : loss_(std::move(loss)), sets_(loss_.size()), beside_(loss_.size()), closest_(loss_.size()) {
+    for (size_t window = 0; window < sets_.size(); ++window) {
+      sets_[window].add(window);
+      if (window > 0) beside_[window].add(window - 1);
+      if (window + 1 < sets_.size()) beside_[window].add(window + 1);
+    }
+    for (size_t window = 0; window < sets_.size(); ++window) find_closest(window);
+  }
+
+  std::vector<Split> join_all() && {
+    std::vector<Split> joins;
+    while (joins.size() + 1 < sets_.size()) {
+      size_t early = 0;
+      for (size_t set = 1; set < sets_.size(); ++set) {
+        if (closest_[set].set != 0 && closest_[set].cost < closest_[early].cost) early = set;
+      }
+      joins.push_back(join(early, closest_[early].set));
+    }
+    return joins;
+  }
+
+ private:
+  struct Closest {
+    size_t set = 0;  // Zero if there is none.
+    float cost = 0;
+  };
+
+  void offer(size_t early, size_t late) {
+    const bool touch = !(beside_[early] & sets_[late]).empty();
+    const float cost = loss_(early, late) * (touch ? 1 : kApartPenalty);
+    Closest& closest = closest_[early];
+    if (closest.set == 0 || std::pair(cost, late) < std::pair(closest.cost, closest.set))
+      closest = {late, cost};
+  }
+
+  void find_closest(size_t early) {
+    closest_[early] = {};
+    for (size_t late = early + 1; late < sets_.size() && !sets_[early].empty(); ++late) {
+      if (!sets_[late].empty()) offer(early, late);
     }
   }
-  return closest;
-}
 
-// Ward's clustering: joins the two sets of windows whose common mean loses least, again and again.
-std::vector<Split> join_windows(SquareMatrix loss) {
-  const size_t windows = loss.size();
-  std::vector<WindowSet> sets(windows);
-  for (size_t window = 0; window < windows; ++window) sets[window] = WindowSet{1} << window;
-  std::vector<Split> joins;
-  while (joins.size() + 1 < windows) {
-    const auto [early, late] = closest_sets(sets, loss);
-    const float early_size = std::popcount(sets[early]);
-    const float late_size = std::popcount(sets[late]);
-    for (size_t other = 0; other < windows; ++other) {
-      if (other == early || other == late) continue;
-      const float size = std::popcount(sets[other]);
-      loss(other, early) = loss(early, other) =
-          ((early_size + size) * loss(early, other) + (late_size + size) * loss(late, other) -
-           size * loss(early, late)) /
+  Split join(size_t early, size_t late) {
+    LAGGARD_CHECK(early < late && (sets_[early] & sets_[late]).empty());
+    const float early_size = sets_[early].count();
+    const float late_size = sets_[late].count();
+    for (size_t other = 0; other < sets_.size(); ++other) {
+      if (other == early || other == late || sets_[other].empty()) continue;
+      const float size = sets_[other].count();
+      loss_(other, early) = loss_(early, other) =
+          ((early_size + size) * loss_(early, other) + (late_size + size) * loss_(late, other) -
+           size * loss_(early, late)) /
           (early_size + late_size + size);
     }
-    LAGGARD_CHECK(early < late && (sets[early] & sets[late]) == 0);
-    joins.push_back({sets[early], sets[late], false, {}});
-    sets[early] |= std::exchange(sets[late], 0);
+    Split joined = {sets_[early], sets_[late], false, {}};
+    sets_[early] = sets_[early] | std::exchange(sets_[late], {});
+    beside_[early] = beside_[early] | beside_[late];
+    for (size_t set = 0; set <= late; ++set) {
+      if (set == late || closest_[set].set == late || (early > 0 && closest_[set].set == early)) {
+        find_closest(set);
+      } else if (set < early && !sets_[set].empty()) {
+        offer(set, early);
+      }
+    }
+    return joined;
   }
-  return joins;
-}
+
+  SquareMatrix loss_;
+  std::vector<WindowSet> sets_;
+  std::vector<WindowSet> beside_;  // For each set, the windows next to any of its own.
+  std::vector<Closest> closest_;
+};
 
 // A rough count of the bits in a line quantised with this step. A float's bits are its logarithm.
 float rough_bits(ConstLine line, float step) {
@@ -166,10 +202,10 @@ void lift(const Basis& basis, Split& join, Cluster& early, const Cluster& late) 
   const size_t count = basis.weights.size();
   const float windows = early.windows + late.windows;
   const float late_share = late.windows / windows;
-  const auto difference = [&](size_t k) { return lines[first_of(join.late) * count + k]; };
+  const auto difference = [&](size_t k) { return lines[join.late.first() * count + k]; };
   float change = 0;
   for (size_t k = 0; k < count; ++k) {
-    const Line mean = lines[first_of(join.early) * count + k];
+    const Line mean = lines[join.early.first() * count + k];
     add_scaled(difference(k), -1, mean);
     add_scaled(mean, late_share, difference(k));
     change += dot(difference(k), difference(k)) / mean.size();
@@ -196,7 +232,7 @@ void lift(const Basis& basis, Split& join, Cluster& early, const Cluster& late) 
 // The windows of the region that most upsets a wait by running in only some of them. None if no
 // region does.
 WindowSet find_rhythm(const Tile& tile, const TileSource& source, std::span<const Phase> phases) {
-  WindowSet rhythm = 0;
+  WindowSet rhythm;
   float most_units = kLeastRhythmUnits;
   for (const Phase& phase : phases) {
     for (const size_t region : phase.members) {
@@ -210,8 +246,8 @@ WindowSet find_rhythm(const Tile& tile, const TileSource& source, std::span<cons
           (level.size() * live.size() * tile.frame.region(phase.wait).unit_ns);
       if (units < most_units) continue;
       most_units = units;
-      rhythm = 0;
-      for (const size_t window : live) rhythm |= WindowSet{1} << window;
+      rhythm = {};
+      for (const size_t window : live) rhythm.add(window);
     }
   }
   return rhythm;
@@ -220,18 +256,18 @@ WindowSet find_rhythm(const Tile& tile, const TileSource& source, std::span<cons
 // Waits are predicted from one usual window of each era, which a rhythm must not blur. Parting an
 // era drops its finer detail, so one with more than a coefficient for each rank stays whole.
 void part_eras_by(WindowSet rhythm, const Tile& tile, FactorPlan& plan) {
-  std::vector<WindowSet> eras = {all_windows(tile.frame.windows())};
+  std::vector<WindowSet> eras = {WindowSet::below(tile.frame.windows())};
   for (const Split& split : boost::adaptors::reverse(plan.splits)) {
     if (!split.parts_eras) continue;
     const size_t parents = std::erase(eras, split.early | split.late);
     LAGGARD_CHECK(parents == 1);
     eras.insert(eras.end(), {split.early, split.late});
   }
-  for (const WindowSet era : eras) {
-    const WindowSet early = era & ((rhythm >> first_of(era) & 1) != 0 ? rhythm : ~rhythm);
-    if (std::min(std::popcount(early), std::popcount(era & ~early)) < kLeastRhythmWindows) continue;
+  for (const WindowSet& era : eras) {
+    const WindowSet early = rhythm.has(era.first()) ? era & rhythm : era.without(rhythm);
+    if (std::min(early.count(), era.without(early).count()) < kLeastRhythmWindows) continue;
     const auto inside = [&](const Split& split) {
-      return ((split.early | split.late) & ~era) == 0;
+      return (split.early | split.late).without(era).empty();
     };
     size_t coefficients = 0;
     for (const Split& split : plan.splits) {
@@ -242,7 +278,7 @@ void part_eras_by(WindowSet rhythm, const Tile& tile, FactorPlan& plan) {
     }
     if (coefficients > tile.ranks.count) continue;
     std::erase_if(plan.splits, inside);
-    plan.splits.push_back({early, era & ~early, true, {}});
+    plan.splits.push_back({early, era.without(early), true, {}});
   }
 }
 
@@ -256,9 +292,9 @@ FactorPlan fit_factors(const Tile& tile, const TileSource& source, std::span<con
 
   FactorPlan plan;
   std::vector<Cluster> clusters(windows);
-  for (Split& join : join_windows(distances_between(windows, basis.weights.size()))) {
-    Cluster& early = clusters[first_of(join.early)];
-    lift(basis, join, early, clusters[first_of(join.late)]);
+  for (Split& join : WindowJoiner(distances_between(windows, basis.weights.size())).join_all()) {
+    Cluster& early = clusters[join.early.first()];
+    lift(basis, join, early, clusters[join.late.first()]);
     if (early.detailed) plan.splits.push_back(std::move(join));
   }
   for (size_t k = 0; k < basis.weights.size(); ++k) {

@@ -52,7 +52,7 @@ class GraphSearch {
     lines.reshape(1 + 3 * most * phases.size(), ranks_);
     const Line clock = lines[0];
     for (uint32_t era = 0; era < eras_; ++era) {
-      const auto windows = windows_in(pass.factors.eras()[era]);
+      const auto windows = pass.factors.eras()[era].list();
       for (const size_t position : spread(windows.size(), kSamplesOfAnEra)) {
         const size_t window = windows[position];
         std::ranges::fill(clock, 0);
@@ -140,24 +140,25 @@ class GraphSearch {
 
   // The eras in which `partner` arrives after the end of the rank's wait.
   WindowSet overruns(uint32_t rank, uint32_t partner) const {
-    WindowSet eras = 0;
+    WindowSet eras;
     for (const Sample& sample : samples_) {
       const bool late = sample.arrivals[partner] - sample.ends[rank] > 2 * sample.slack_ns;
-      eras |= WindowSet{late} << sample.era;
+      eras.add(sample.era, late);
     }
     return eras;
   }
 
   // For as many eras around this one as are not `overrun`.
   Partnership link_around(uint32_t era, WindowSet overrun, uint32_t rank, uint32_t partner) const {
-    return {rank, partner, static_cast<uint32_t>(width_of(overrun & all_windows(era))),
-            std::min<uint32_t>(era + first_of(overrun >> era), eras_)};
+    const WindowSet earlier = WindowSet::below(era);
+    return {rank, partner, static_cast<uint32_t>((overrun & earlier).end()),
+            std::min<uint32_t>(overrun.without(earlier).first(), eras_)};
   }
 
   // Adds the link if it explains enough.
   bool try_link(uint32_t rank, uint32_t partner, uint32_t era) {
     const WindowSet overrun = overruns(rank, partner);
-    if ((overrun >> era & 1) != 0) return false;
+    if (overrun.has(era)) return false;
     const Partnership link = link_around(era, overrun, rank, partner);
     const auto holds = [&](const Sample& sample) {
       return sample.era >= link.first_era && sample.era < link.end_era;
@@ -166,18 +167,18 @@ class GraphSearch {
     for (const Sample& sample : samples_) {
       if (holds(sample) && sample.unexplained(rank) &&
           sample.ends[rank] - sample.arrivals[partner] < sample.slack_ns) {
-        windows +=
-            greater(std::popcount(pass_.factors.eras()[sample.era]) / float{kSamplesOfAnEra}, 1);
+        windows += greater(pass_.factors.eras()[sample.era].count() / float{kSamplesOfAnEra}, 1);
       }
     }
-    if (windows < (overrun == 0 ? kLeastWindowsOfALink : kLeastWindowsOfAShortLink)) return false;
+    if (windows < (overrun.empty() ? kLeastWindowsOfALink : kLeastWindowsOfAShortLink))
+      return false;
     for (const Sample& sample : samples_) {
       if (holds(sample))
         sample.explained[rank] = greater(sample.explained[rank], sample.arrivals[partner]);
     }
     graph_.links.push_back(link);
     const WindowSet either = overrun | overruns(partner, rank);
-    if ((either >> era & 1) == 0) {
+    if (!either.has(era)) {
       mutual_.push_back(link_around(era, either, std::min(rank, partner), std::max(rank, partner)));
     }
     return true;

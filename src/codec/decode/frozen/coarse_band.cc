@@ -74,7 +74,7 @@ class BandCoder {
 
   Channel& channel_;
   const Frame& frame_;
-  std::array<uint8_t, kBlockSteps> busy_{};
+  std::array<uint8_t, kMaxBlockWindows> busy_{};
   std::vector<int8_t> above_;
   Flag changed_[2][3];
   NumberModel change_[4][kRecentLevels];

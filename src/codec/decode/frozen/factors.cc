@@ -73,16 +73,16 @@ struct Factors::Walk {
 
   // Each window is coded as on the same side as the one before it, or not.
   WindowSet code_late_side(WindowSet windows, WindowSet late) {
-    WindowSet result = 0;
+    WindowSet result;
     bool side = false;
     bool turned = false;
-    for (WindowSet rest = windows & (windows - 1); rest != 0; rest &= rest - 1) {
-      const WindowSet window = WindowSet{1} << first_of(rest);
-      turned = channel.bit(turns[result != 0][turned], side != ((late & window) != 0));
+    windows.take_first();
+    windows.for_each([&](size_t window) {
+      turned = channel.bit(turns[!result.empty()][turned], side != late.has(window));
       side ^= turned;
-      result |= side ? window : 0;
-    }
-    if (result == 0) malformed("a split has an empty side");
+      result.add(window, side);
+    });
+    if (result.empty()) malformed("a split has an empty side");
     return result;
   }
 
@@ -90,23 +90,21 @@ struct Factors::Walk {
     const auto planned =
         std::ranges::find(plan.splits, windows, [](const Split& s) { return s.early | s.late; });
     const bool wanted = planned != plan.splits.end();
-    if (std::has_single_bit(windows) || !channel.bit(splits[is_era_or_more], wanted)) {
+    if (windows.count() == 1 || !channel.bit(splits[is_era_or_more], wanted)) {
       if (is_era_or_more) out.eras_.push_back(windows);
-      for (WindowSet rest = windows; rest != 0; rest &= rest - 1) {
-        out.span_of_[first_of(rest)] = first_of(windows);
-      }
+      windows.for_each([&](size_t window) { out.span_of_[window] = windows.first(); });
       return;
     }
     Split split = wanted ? std::move(*planned) : Split{};
     split.late = code_late_side(windows, split.late);
-    split.early = windows & ~split.late;
+    split.early = windows.without(split.late);
     split.parts_eras = is_era_or_more && channel.bit(parts_eras, split.parts_eras);
     if (is_era_or_more && !split.parts_eras) out.eras_.push_back(windows);
     split.differences.resize(out.count_);
-    const float late_share = static_cast<float>(std::popcount(split.late)) / std::popcount(windows);
+    const float late_share = static_cast<float>(split.late.count()) / windows.count();
     for (size_t factor = 0; factor < out.count_; ++factor) {
-      const Line early = out.lines_[first_of(split.early) * out.count_ + factor];
-      const Line late = out.lines_[first_of(split.late) * out.count_ + factor];
+      const Line early = out.lines_[split.early.first() * out.count_ + factor];
+      const Line late = out.lines_[split.late.first() * out.count_ + factor];
       const Line difference = scratch[kDifference];
       std::ranges::copy(early, late.begin());
       if (!code_line(factor, split.differences[factor], difference)) continue;
@@ -139,8 +137,8 @@ void Factors::code(Channel& channel, size_t windows, uint32_t ranks, FactorPlan 
     const Line mean = lines_[factor];
     if (!walk.code_line(factor, plan.means[factor], mean)) std::ranges::fill(mean, 0);
   }
-  walk.code_node(all_windows(windows), true);
-  std::ranges::sort(eras_, {}, first_of);
+  walk.code_node(WindowSet::below(windows), true);
+  std::ranges::sort(eras_, {}, &WindowSet::first);
   measure_sizes(ranks);
 }
 
@@ -148,8 +146,8 @@ void Factors::code(Channel& channel, size_t windows, uint32_t ranks, FactorPlan 
 void Factors::measure_sizes(uint32_t ranks) {
   for (size_t factor = 0; factor < count_; ++factor) {
     float moment = 0;
-    for (const WindowSet era : eras_) {
-      const ConstLine values = line(first_of(era), factor);
+    for (const WindowSet& era : eras_) {
+      const ConstLine values = line(era.first(), factor);
       moment += sum_lanes(ranks, [=](size_t i) {
         const float square = lesser(values[i] * values[i], kLargestSquare);
         return square * square;

@@ -4,31 +4,19 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <vector>
 
 #include "codec/decode/frozen/channel.h"
 #include "codec/decode/frozen/symbols.h"
 #include "codec/decode/frozen/wavelet.h"
+#include "codec/decode/frozen/window_set.h"
 #include "codec/lanes.h"
 #include "model/limits.h"
 
 namespace laggard::codec {
 
 inline constexpr size_t kMaxFactors = 12;
-
-// Bit w stands for window w.
-using WindowSet = uint64_t;
-inline size_t first_of(WindowSet set) { return std::countr_zero(set); }
-inline std::vector<size_t> windows_in(WindowSet set) {
-  std::vector<size_t> windows;
-  for (; set != 0; set &= set - 1) windows.push_back(first_of(set));
-  return windows;
-}
-inline WindowSet all_windows(size_t count) {
-  return count == 0 ? 0 : ~WindowSet{0} >> (64 - count);
-}
 
 // One factor's mean over all windows, or its difference between two sets of them.
 struct QuantizedLine {
@@ -43,8 +31,8 @@ inline constexpr int kMaxStepCode = 127;
 
 // A node of the time tree. `early` holds the first window of the two sets.
 struct Split {
-  WindowSet early = 0;
-  WindowSet late = 0;
+  WindowSet early;
+  WindowSet late;
   bool parts_eras = false;
   std::vector<QuantizedLine> differences;  // One for each factor.
 };
@@ -77,7 +65,7 @@ class Factors {
 
   size_t count_ = 0;
   Lines lines_;
-  std::array<uint8_t, kBlockSteps> span_of_{};
+  std::array<uint8_t, kMaxBlockWindows> span_of_{};
   std::vector<WindowSet> eras_;
   std::array<float, kMaxFactors> sizes_{};
 };

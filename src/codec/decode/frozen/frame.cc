@@ -38,7 +38,7 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
     : windows_(shape.windows.size()),
       lines_(windows_ * (shape.regions.size() + 1)),
       regions_(shape.regions.size() + 1) {
-  if (!shape.tiling.valid() || windows_ > kBlockSteps || regions() > kMaxRegions ||
+  if (!shape.tiling.valid() || windows_ > kMaxBlockWindows || regions() > kMaxRegions ||
       tallies.planes() != windows_ || tallies.regions() != regions()) {
     malformed("the tallies do not fit the block");
   }

@@ -17,10 +17,10 @@ void OffsetCoder::code(const Place& place) {
   const Line offsets = offsets_[0];
   std::ranges::fill(offsets, 0);
   bool any = false;
-  for (const WindowSet era : pass_.factors.eras()) {
+  for (const WindowSet& era : pass_.factors.eras()) {
     std::vector<size_t> windows;
     for (const size_t window : frame.region(place.region).live_windows) {
-      if (era >> window & 1) windows.push_back(window);
+      if (era.has(window)) windows.push_back(window);
     }
     if (windows.size() < 2) continue;
     Offsets coded = pass_.choices.offsets(place, windows, offsets);

@@ -27,7 +27,7 @@ void RegionCoder::code_from_factors(size_t region, bool on_clock) {
   const Factors& factors = pass_.factors;
   const std::vector<float> loadings = loadings_of_(region);
   const Line pattern = pattern_[0];
-  size_t span = kBlockSteps;
+  size_t span = kMaxBlockWindows;
   for (const size_t window : frame_.region(region).live_windows) {
     if (std::exchange(span, factors.span_of(window)) != factors.span_of(window)) {
       mix_factors(

@@ -20,20 +20,20 @@ void ArrivalReader::read(const Phase& phase) {
   const float window_step_ns = read_step();
   window_coder_.loosen();
   Symbols arrivals;
-  for (const WindowSet era : pass_.factors.eras()) {
-    size_t window = first_of(era);
+  for (const WindowSet& era : pass_.factors.eras()) {
+    size_t window = era.first();
     const Describe hints_for = [&](Hints& hints) { describe(phase, window, hints); };
     history_.clear(pass_.ranks());
-    if (!std::has_single_bit(era)) {
+    if (era.count() != 1) {
       arrivals.clear();
       era_coder_.code(pass_.ranks(), arrivals, hints_for);
       apply(arrivals, era_step_ns, era);
     }
-    for (WindowSet rest = era; rest != 0 && window_step_ns > 0; rest &= rest - 1) {
-      window = first_of(rest);
+    for (WindowSet rest = era; !rest.empty() && window_step_ns > 0;) {
+      window = rest.take_first();
       arrivals.clear();
       window_coder_.code(pass_.ranks(), arrivals, hints_for);
-      apply(arrivals, window_step_ns, WindowSet{1} << window);
+      apply(arrivals, window_step_ns, WindowSet::only(window));
       history_.note(arrivals);
     }
   }
@@ -65,10 +65,10 @@ void ArrivalReader::describe(const Phase& phase, size_t window, Hints& hints) co
 }
 
 void ArrivalReader::apply(const Symbols& arrivals, float step_ns, WindowSet windows) const {
-  for (; windows != 0; windows &= windows - 1) {
-    const Line clock = pass_.planes.clocks[first_of(windows)];
+  windows.for_each([&](size_t window) {
+    const Line clock = pass_.planes.clocks[window];
     for (const auto [at, steps] : arrivals) clock[at] += steps * step_ns;
-  }
+  });
 }
 
 }  // namespace laggard::codec

@@ -106,7 +106,7 @@ void Clocks::leave(const Partners& partners, Later later, WindowSet live) {
     start_outsiders(partners, later);
   });
   delays.end_handing_on();
-  for (const size_t lane : windows_in(all_windows(usual()) & ~live)) {
+  for (const size_t lane : WindowSet::below(usual()).without(live).list()) {
     for (uint32_t rank = 0; rank < ranks.size(); ++rank) ends[rank][lane] = arrivals[rank][lane];
   }
 }

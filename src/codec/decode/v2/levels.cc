@@ -51,16 +51,14 @@ class LevelPredictor {
 
   void average_factors(WindowSet era) {
     const Factors& factors = pass_.factors;
-    std::array<float, kBlockSteps> windows_of_span{};
-    for (WindowSet rest = era; rest != 0; rest &= rest - 1) {
-      ++windows_of_span[factors.span_of(first_of(rest))];
-    }
+    std::array<float, kMaxBlockWindows> windows_of_span{};
+    era.for_each([&](size_t window) { ++windows_of_span[factors.span_of(window)]; });
     for (size_t k = 0; k < factors.count(); ++k) {
       const Line mean = scratch_[kFactors + k];
       std::ranges::fill(mean, 0);
-      for (size_t span = 0; span < kBlockSteps; ++span) {
+      for (size_t span = 0; span < kMaxBlockWindows; ++span) {
         if (windows_of_span[span] == 0) continue;
-        add_scaled(mean, windows_of_span[span] / std::popcount(era), factors.line(span, k));
+        add_scaled(mean, windows_of_span[span] / era.count(), factors.line(span, k));
       }
     }
   }
@@ -112,7 +110,7 @@ class LevelPredictor {
 LevelTotals level_totals(const Tile& tile, size_t region, WindowSet windows) {
   LevelTotals totals;
   for (const size_t window : tile.frame.region(region).live_windows) {
-    if ((windows >> window & 1) == 0) continue;
+    if (!windows.has(window)) continue;
     totals.mean_ns += tile.mean_ns(window, region);
     totals.scale_ns += tile.frame.scale_ns(window, region);
     totals.ceiling_ns += tile.frame.line(window, region).ceiling_ns;
@@ -147,7 +145,7 @@ void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, 
   History history;
   history.clear(pass.ranks());
   for (size_t region = 0; region < tile.frame.regions(); ++region) {
-    const LevelTotals totals = level_totals(tile, region, all_windows(tile.frame.windows()));
+    const LevelTotals totals = level_totals(tile, region, WindowSet::below(tile.frame.windows()));
     const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;
     const float step_ns = totals.step_ns(ends_phase ? kStepOfPhaseWait : kLevelStep);
     Symbols corrections;

@@ -11,7 +11,7 @@
 namespace laggard::codec {
 
 inline constexpr size_t kChunk = 8;
-inline constexpr size_t kMaxStrip = kBlockSteps + kChunk;
+inline constexpr size_t kMaxStrip = kMaxBlockWindows + kChunk;
 
 constexpr size_t strip_length(size_t windows) { return (windows / kChunk + 1) * kChunk; }
 

@@ -12,8 +12,8 @@ inline constexpr int64_t kMaxWaitOffset = 1 << 22;
 
 // A rank's corrections in the windows of an era.
 struct Corrections {
-  WindowSet lanes = 0;  // Those that have one. The others' strides mean nothing.
-  std::array<int64_t, kBlockSteps> strides;
+  WindowSet lanes;  // Those that have one. The others' strides mean nothing.
+  std::array<int64_t, kMaxBlockWindows> strides;
 };
 
 // The lanes of an era in which there is a wait, in order.
@@ -25,9 +25,9 @@ struct LiveLanes {
   }
 
   size_t count = 0;
-  std::array<uint8_t, kBlockSteps> places{};  // By lane, its place in the two lists.
-  std::array<uint8_t, kBlockSteps> lanes{};
-  std::array<int, kBlockSteps> levels{};  // Of the square of half a stride.
+  std::array<uint8_t, kMaxBlockWindows> places{};  // By lane, its place in the two lists.
+  std::array<uint8_t, kMaxBlockWindows> lanes{};
+  std::array<int, kMaxBlockWindows> levels{};  // Of the square of half a stride.
 };
 
 // When an outsider is expected, in steps of the offset.
@@ -82,25 +82,25 @@ class WaitSymbols {
   // `low` prediction is seldom too large.
   void code_corrections(const LiveLanes& live, int level, int usual_level, bool low,
                         Corrections& corrections) {
-    WindowSet wanted = std::exchange(corrections.lanes, 0);
+    WindowSet wanted = std::exchange(corrections.lanes, {});
     // Most quiet ranks have none, which one flag says. If not, at least one is owed.
     const int usual = noise_level(level - usual_level);
     bool owed = usual < kQuietLevels;
-    if (owed && !channel_.bit(any_[usual][width_of(live.count) / 2], wanted != 0)) return;
+    if (owed && !channel_.bit(any_[usual][width_of(live.count) / 2], !wanted.empty())) return;
     int count = 0;
     int lean = 0;
     const auto noise_at = [&](size_t i) { return noise_level(level - live.levels[i]); };
     const auto first_flag = [&](size_t i) -> Flag& { return first_[width_of(live.count - i)]; };
     const auto flag = [&](size_t i) -> Flag& { return corrected_[noise_at(i)][count]; };
-    for (size_t i = 0;; ++i, owed = false, wanted &= wanted - 1) {
-      const size_t next = wanted == 0 ? live.count : live.places[first_of(wanted)];
+    for (size_t i = 0;; ++i, owed = false) {
+      const size_t next = wanted.empty() ? live.count : live.places[wanted.take_first()];
       i = owed ? channel_.first_set(i, live.count, next, first_flag)
                : channel_.first_set(i, live.count, next, flag);
       if (i == live.count) return;
       int64_t& strides = corrections.strides[live.lanes[i]];
       strides = code_nonzero(negative_[low][std::clamp(lean, -1, 1) + 1], up_[noise_at(i) / 3],
                              down_[noise_at(i) / 3], strides, kMaxSymbol);
-      corrections.lanes |= WindowSet{1} << live.lanes[i];
+      corrections.lanes.add(live.lanes[i]);
       lean += strides < 0 ? -1 : 1;
       count = std::min(count + 1, 2);
     }
@@ -133,7 +133,7 @@ class WaitSymbols {
   Flag moves_[kOffsetLevels], falls_[kOffsetLevels];
   Flag rises_[2][kPlaces], rises_on_[2][2][kPlaces];
   NumberModel offset_size_[kOffsetLevels / 2], fall_size_, far_;
-  Flag any_[kQuietLevels][4], first_[8], corrected_[kNoiseLevels][3], negative_[2][3];
+  Flag any_[kQuietLevels][5], first_[10], corrected_[kNoiseLevels][3], negative_[2][3];
   NumberModel up_[kNoiseLevels / 3], down_[kNoiseLevels / 3];
 };
 

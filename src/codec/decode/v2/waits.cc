@@ -37,7 +37,7 @@ struct Memory {
   Clocks clocks;
   Partners partners;
   Lines strips, lines;
-  std::array<Symbols, kBlockSteps> corrections;
+  std::array<Symbols, kMaxBlockWindows> corrections;
 };
 thread_local Memory kept;
 
@@ -60,7 +60,7 @@ class EraWaitCoder {
         later_(phase.softness_units() * unit_ns_) {
     for (size_t lane = 0; lane < usual_; ++lane) {
       const LineFacts& line = pass.tile.frame.line(clocks_.windows[lane], phase.wait);
-      wait_.live |= WindowSet{line.live()} << lane;
+      wait_.live.add(lane, line.live());
       reach_ns_[lane] =
           0.5F * static_cast<float>(wait_.lattices.emplace_back(line, grain).length_ns());
       if (line.live()) live_.add(lane, WaitSymbols::level_of(reach_ns_[lane] * reach_ns_[lane]));
@@ -73,7 +73,7 @@ class EraWaitCoder {
 
   void code(bool last) {
     const Strip waits = clocks_.meet(memory_.partners, later_);
-    if (wait_.live != 0) {
+    if (!wait_.live.empty()) {
       const WaitPlan plan = choices_.begin_wait(wait_);
       step_ns_ = code_sixteenths(pass_.channel, coders_.step, plan.step, unit_ns_) + unit_ns_ / 16;
       find_shifts(waits, plan);
@@ -85,7 +85,7 @@ class EraWaitCoder {
     }
     if (out_) write_out();
     if (last) return;
-    if (wait_.live != 0) return clocks_.leave(memory_.partners, later_, wait_.live);
+    if (!wait_.live.empty()) return clocks_.leave(memory_.partners, later_, wait_.live);
     std::swap(clocks_.arrivals, clocks_.ends);
   }
 
@@ -94,12 +94,12 @@ class EraWaitCoder {
   // due to outsiders, so only its changes count.
   void find_shifts(const Strip& waits, const WaitPlan& plan) {
     float mean_ns = 0;
-    for (const size_t lane : windows_in(wait_.live)) {
+    for (const size_t lane : wait_.live.list()) {
       shifts_ns_[lane] =
           pass_.tile.mean_ns(clocks_.windows[lane], wait_.phase.wait) - waits[lane] / pass_.ranks();
       mean_ns += shifts_ns_[lane];
     }
-    shifts_ns_[usual_] = mean_ns /= std::popcount(wait_.live);
+    shifts_ns_[usual_] = mean_ns /= wait_.live.count();
     if (!on_graph(wait_.phase)) return;
     const float outside_ns =
         mean_ns - code_sixteenths(pass_.channel, coders_.latency, plan.latency, unit_ns_);
@@ -148,17 +148,16 @@ class EraWaitCoder {
                                      WaitSymbols::level_of(square_unit),
                                      predicted_[usual_] < unit_ns_, corrections_);
     const float precision = 1 / (error.variance + kWaitNoise * square_unit);
-    if (corrections_.lanes != 0) {
+    if (!corrections_.lanes.empty()) {
       for_strip(length_, [this](size_t lane) { surprises_[lane] = 0; });
       const float beyond_ns =
           lesser(variance / (unit_ns_ + kTailOfNoise * std::sqrt(variance)), unit_ns_);
-      for (WindowSet rest = corrections_.lanes; rest != 0; rest &= rest - 1) {
-        const size_t lane = first_of(rest);
+      corrections_.lanes.for_each([&](size_t lane) {
         const auto strides = static_cast<float>(corrections_.strides[lane]);
         surprises_[lane] =
             std::copysign((2 * std::abs(strides) - 1) * reach_ns_[lane] + beyond_ns, strides);
         if (out_) memory_.corrections[lane].push_back({rank, corrections_.strides[lane]});
-      }
+      });
       delays_.learn(error, precision, surprises_);
     }
     const float size = variance / square_unit;
@@ -170,7 +169,7 @@ class EraWaitCoder {
   void write_out() {
     strips_to_lines(memory_.strips, pass_.ranks(), usual_, memory_.lines);
     for (size_t lane = 0; lane < usual_; ++lane) {
-      if ((wait_.live >> lane & 1) == 0) std::ranges::fill(memory_.lines[lane], 0);
+      if (!wait_.live.has(lane)) std::ranges::fill(memory_.lines[lane], 0);
       write_line(pass_.tile, clocks_.windows[lane], wait_.phase.wait, grain_, memory_.lines[lane],
                  memory_.corrections[lane], *out_);
     }
@@ -232,7 +231,7 @@ void code_waits(const Pass& pass, const Causes& causes, std::span<const PhaseWor
   std::vector<PhaseModel> models = code_models(pass, phases, works, choices);
   Coders coders{WaitSymbols(pass.channel)};
   for (size_t era = 0; era < pass.factors.eras().size(); ++era) {
-    kept.clocks.begin_era(pass.ranks(), windows_in(pass.factors.eras()[era]));
+    kept.clocks.begin_era(pass.ranks(), pass.factors.eras()[era].list());
     for (size_t index = 0; index < phases.size(); ++index) {
       kept.clocks.arrive(*works[index].work, models[index].work_variance);
       kept.partners.find(phases[index], index, causes.graph, era, pass.ranks());

@@ -16,7 +16,7 @@ inline constexpr int kMaxSixteenths = 255;
 struct EraWait {
   const Phase& phase;
   const Clocks& clocks;
-  WindowSet live = 0;  // By lane, like the lattices.
+  WindowSet live = {};  // By lane, like the lattices.
   std::vector<Lattice> lattices = {};
 };
 

@@ -16,11 +16,12 @@ constexpr float kLeastOfCeiling = 1.0F / 60;
 
 }  // namespace
 
-Scales::Scales(const BlockShape& shape, const Frame& frame) : ns_(frame.regions() * kBlockSteps) {
+Scales::Scales(const BlockShape& shape, const Frame& frame)
+    : ns_(frame.regions() * kMaxBlockWindows) {
   for (size_t region = 0; region < frame.regions(); ++region) {
     const RegionFacts& facts = frame.region(region);
     const bool work = shape.regions[region].kind == RegionKind::kWork;
-    std::array<float, kBlockSteps> octaves;
+    std::array<float, kMaxBlockWindows> octaves;
     float total = 0;
     for (const size_t window : facts.live_windows) {
       const LineFacts& line = frame.line(window, region);
@@ -31,7 +32,7 @@ Scales::Scales(const BlockShape& shape, const Frame& frame) : ns_(frame.regions(
     for (const size_t window : facts.live_windows) {
       const float above = octaves[window] - total / facts.live_windows.size();
       const LineFacts& line = frame.line(window, region);
-      ns_[region * kBlockSteps + window] = greater(
+      ns_[region * kMaxBlockWindows + window] = greater(
           kTypicalScale * facts.unit_ns * rough_power(between(above, -kMostOctaves, kMostOctaves)),
           greater(kLeastOfSpread * (line.ceiling_ns - line.mean_ns),
                   kLeastOfCeiling * line.ceiling_ns));

@@ -40,9 +40,9 @@ class Scales {
   explicit Scales(const BlockShape& shape, const Frame& frame);
 
   // For each unit of the pattern. Zero unless the line is live.
-  float ns(size_t window, size_t region) const { return ns_[region * kBlockSteps + window]; }
+  float ns(size_t window, size_t region) const { return ns_[region * kMaxBlockWindows + window]; }
   float sum_ns(size_t region) const {
-    return sum(std::span(ns_).subspan(region * kBlockSteps, kBlockSteps));
+    return sum(std::span(ns_).subspan(region * kMaxBlockWindows, kMaxBlockWindows));
   }
 
  private:

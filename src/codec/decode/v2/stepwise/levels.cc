@@ -11,7 +11,7 @@ constexpr float kMostPattern = 0x1p24F;
 }  // namespace
 
 LevelFrame LevelCoder::frame(size_t region) const {
-  const LevelTotals totals = level_totals(tile_, region, all_windows(tile_.frame.windows()));
+  const LevelTotals totals = level_totals(tile_, region, WindowSet::below(tile_.frame.windows()));
   const float scale_ns = scales_.sum_ns(region);
   return {totals.mean_ns, scale_ns, totals.ceiling_ns, totals.step_ns(kLevelStep) / scale_ns};
 }

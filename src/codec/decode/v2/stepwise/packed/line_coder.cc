@@ -19,6 +19,12 @@ constexpr uint64_t kLessons = [] {
     bits |= uint64_t{1} << line;
   return bits;
 }();
+// A long block goes on with a lesson after each so many lines.
+constexpr size_t kLinesOfALaterLesson = 16;
+
+bool is_lesson(size_t line) {
+  return line < kBlockSteps ? (kLessons >> line & 1) != 0 : line % kLinesOfALaterLesson == 0;
+}
 
 // A span is doubled until the ceiling and the pattern's unit are at most so many spans.
 constexpr float kMostCeiling = 60;
@@ -162,7 +168,7 @@ class alignas(64) PackedLineCoder final : public LineCoder {
       far_cells_.code(line_, pass);
       forecast_.observe(line_, pass);
     }
-    if (kLessons >> line_.count & 1) {
+    if (is_lesson(line_.count)) {
       chances_.learn(line_);
       forecast_.learn(line_, code_nudge());
     }
