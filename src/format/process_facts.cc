@@ -107,11 +107,15 @@ Departure to_message(const laggard::Departure& departure) {
   *message.mutable_ranks() = to_runs(departure.ranks);
   message.set_step(departure.step);
   set_way_of_end(departure.how, message);
+  message.set_is_reckoned(departure.is_reckoned);
   return message;
 }
 
 laggard::Departure from_message(const Departure& message, uint32_t ranks) {
-  return {from_runs(message.ranks(), ranks), message.step(), way_of_end(message)};
+  return {.ranks = from_runs(message.ranks(), ranks),
+          .step = message.step(),
+          .how = way_of_end(message),
+          .is_reckoned = message.is_reckoned()};
 }
 
 Endings to_message(const laggard::Endings& endings) {

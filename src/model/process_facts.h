@@ -31,6 +31,9 @@ struct Departure {
   uint64_t step = 0;
   ProcessState how = ProcessState::kFinished;
   uint64_t lost_steps = 0;  // If the block that told of it is lost, it may be this much earlier.
+  // Their host was lost, and `step` is reckoned from their pace. They may have recorded later
+  // steps.
+  bool is_reckoned = false;
 
   bool broke_off() const { return laggard::broke_off(how); }
   bool operator==(const Departure&) const = default;

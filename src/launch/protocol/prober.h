@@ -66,6 +66,7 @@ class Prober {
     return root() && missing_since_ ? io_.now() - *missing_since_ : net::Time::zero();
   }
   net::Time told_to_end_for() const { return io_.now() - told_at_.value_or(io_.now()); }
+  bool has_seen_a_record() const { return committed_records_ > 0; }
   // How long no store has committed a record.
   net::Time standstill() const { return io_.now() - committed_at_; }
   // What a store last said is wrong with it. Asked for only while saving is slow.

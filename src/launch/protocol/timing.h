@@ -70,6 +70,11 @@ inline constexpr net::Time kClocksAgree = 50ms;
 inline constexpr net::Time kVacancy = 10s;
 // It grows, so that a role that fails on every host does not leave thousands of stuck processes.
 inline net::Time vacancy_after(uint64_t generation) { return kVacancy + generation * 1s; }
+// New stores serve only once all three have met, and until then no row leaves its host. So a
+// store's host that does not answer at the start is given up sooner. In a large job it hears later.
+inline net::Time first_vacancy(size_t hosts) {
+  return std::min<net::Time>(kMissed + hosts * 10ms, kVacancy);
+}
 // The launcher is run again once a host has been missed so long, and ever more rarely.
 inline constexpr net::Time kRevive = 2s;
 inline constexpr net::Time kRarestRevival = 5min;

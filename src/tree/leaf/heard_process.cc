@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/endings.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 namespace {
@@ -32,6 +33,21 @@ int64_t unseen_until_ns(const format::Life::End& end) {
   if (!end.has_ns() || net::Time(end.doubt_ns()) <= kSilence) return 0;
   return std::clamp<int64_t>(end.ns(), 0, kLatestDeathNs) +
          std::min(end.doubt_ns(), kLongestLifeNs);
+}
+
+format::Silence HeardProcess::last_word() const {
+  format::Silence word;
+  word.set_heard_ns(agent_spoke_ns);
+  word.set_own_steps(own_steps);
+  word.set_age_ns(age_ns);
+  return word;
+}
+
+void HeardProcess::recall(const format::Silence& word) {
+  if (word.heard_ns() <= agent_spoke_ns) return;
+  agent_spoke_ns = word.heard_ns();
+  own_steps = std::clamp(word.own_steps(), own_steps, kNever - 1);
+  age_ns = std::clamp(word.age_ns(), age_ns, kLongestLifeNs);
 }
 
 format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {

@@ -79,6 +79,8 @@ struct HeardProcess {
   net::Time heard_at{};
   int64_t reported_ns = 0;     // When it sent its latest message, on the run's clock.
   int64_t agent_spoke_ns = 0;  // The same, but never for a segment.
+  uint64_t own_steps = 0;      // The program's steps that it had marked by then, at most.
+  int64_t sealed_word_ns = 0;  // A heard segment tells of its agent's word at that time.
   std::shared_ptr<const std::string> former_host;  // As it was heard under an earlier schedule.
   bool was_heard_from_segment = false;             // Which is no sign that it still runs.
   bool agent_leaves = false;
@@ -90,6 +92,9 @@ struct HeardProcess {
   const Region* open() const {
     return table && open_region < table->size() ? &(*table)[open_region] : nullptr;
   }
+  // The last that was heard of its agent, which holds under any schedule.
+  format::Silence last_word() const;
+  void recall(const format::Silence& word);
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   uint64_t end_of_rows() const { return std::min(next_step, recorded); }
   bool hears_agent(net::Time now) const { return is_in_touch(now) && !was_heard_from_segment; }

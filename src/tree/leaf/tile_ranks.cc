@@ -49,6 +49,14 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
   process.observation = std::make_shared<const wire::Observation>(std::move(latest));
 }
 
+// Ticks count none of the program's steps, so the furthest rank of the agent stands for all.
+uint64_t own_steps_in(const wire::Rows& rows, const wire::Rows::Batch& batch,
+                      const Schedule& schedule) {
+  const uint64_t recorded = std::min(batch.recorded(), kNever - 1);
+  return schedule.is_own(recorded) ? schedule.mark_of(recorded).own_steps
+                                   : std::min(rows.pace().most().steps(), kNever - 1);
+}
+
 bool has_long_tail(const HeardProcess& process) {
   double ns = 0;
   for (size_t place = 0; const int64_t part_ns : process.end->tail_ns()) {
@@ -108,6 +116,7 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
       process->sealed_steps = std::max(process->sealed_steps, batch.recorded());
     } else {
       process->agent_spoke_ns = std::max(process->agent_spoke_ns, rows.pace().sent_ns());
+      process->own_steps = std::max(process->own_steps, own_steps_in(rows, batch, schedule_));
     }
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
@@ -132,6 +141,8 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
 void TileRanks::hear_copy(const wire::Rows& rows, const wire::Rows::Batch& batch,
                           HeardProcess& process) {
   if (batch.steps() > 0) process.sealed_until = batch.first_step() + batch.steps();
+  process.recall(batch.last_word());
+  process.sealed_word_ns = std::max(process.sealed_word_ns, batch.last_word().heard_ns());
   if (rows.has_offer()) process.offer = std::make_shared<const wire::Offer>(rows.offer());
   if (process.ring_rows == 0) process.ring_rows = rows.ring_rows();
   may_drop_ |= rows.may_drop();
@@ -247,15 +258,21 @@ std::shared_ptr<const RegionTable> TileRanks::table_for(const std::string& bytes
 }
 
 void TileRanks::recall_last_words(std::span<const HeardProcess> before) {
-  if (!schedule_.by_clock() || before.size() != processes_.size()) return;
+  if (before.size() != processes_.size()) return;
   for (size_t place = 0; place < before.size(); ++place) {
     const HeardProcess& known = before[place];
     if (known.state != wire::Rows::RUNNING ||
         known.agent_spoke_ns <= processes_[place].agent_spoke_ns)
       continue;
-    processes_[place].agent_spoke_ns = known.agent_spoke_ns;
+    processes_[place].recall(known.last_word());
     processes_[place].former_host = known.host ? known.host : known.former_host;
   }
+}
+
+void TileRanks::note_sealed(uint32_t place) {
+  HeardProcess& process = processes_[place];
+  process.sealed_until = process.next_step;
+  process.sealed_word_ns = process.agent_spoke_ns;
 }
 
 void TileRanks::release(uint64_t step) {

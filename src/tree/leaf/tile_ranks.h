@@ -29,9 +29,9 @@ class TileRanks {
   void release(uint64_t step);
   // The same lives under the longer ticks of `next`, with no rows yet. See longer_ticks.cc.
   TileRanks with_longer_ticks(const Plan& plan, const Schedule& next) const;
-  // Ticks need only a host's name and last word to go on without it, and those outlast a schedule.
+  // To go on without a host takes its name and last word, and those outlast a schedule.
   void recall_last_words(std::span<const HeardProcess> before);
-  void note_sealed(uint32_t place) { processes_[place].sealed_until = processes_[place].next_step; }
+  void note_sealed(uint32_t place);
   void note_row(uint32_t place) { ++processes_[place].next_step; }
   // The places whose rows are void since the last call: their rank has gone to another ring, or is
   // listed as gone.
