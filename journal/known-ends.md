@@ -22,7 +22,7 @@ Ten known losses and wrong answers had one root: at an end, something guessed.
   *ended*, which cuts steps as a death does, but has its own words in every reader.
 - A ring holds 1,328 steps beside the block in progress, and 32 pieces of ticks. It tries to grow to twice 1,328, and the root narrows a block where it has not.
 - A count stops at one more than its limit, and never costs a piece.
-- A process that cannot make its ring leaves a link, which takes no room. Its steps are gaps at once, with that cause.
+- A ring that its folder has no room for lies in System V memory. A process that cannot have that either leaves a link, which takes no room. Its steps are gaps at once, with that cause.
 
 It deleted `has_time_without_rows`, the choice of which running ranks to seal, `Agent::hurry` and `step_bytes_of`.
 
@@ -42,6 +42,22 @@ I first took every status of zero for a finish. But a watchdog that ends a hang 
 An agent that starts just after an end has no handle, while the host's witness has one and looks only twice a second. `tests/faults`' `dying_processes@414` showed that race. A witness now marks
 the rings that it watches, and a reader that finds the mark waits for its word, for 0.9 s in all.
 
+## Rings outside their folder
+
+At first a rank without room was only marked, so the whole run saved nothing, and one with under 70 KB got ticks of minutes. Both have one cause: the size of a tmpfs is a setting, often 64 MB in a container,
+and says nothing of the host's memory. System V segments are the same kind of memory under other limits, which by default are 4,096 segments of any size.
+
+| Place | Outlasts its process and its agent | No page fault in a call | Cost |
+|---|---|---|---|
+| A file on disk | Yes | No | |
+| `memfd_create`, or a segment that is marked for removal at once | No | Yes | A rank that ends before a late agent starts loses everything |
+| **A System V segment, named by a link in the folder** | Yes | Yes | Removing the folder does not free it, and a container needs the host's IPC namespace |
+
+Whoever frees a folder's rings frees these too, and a supervisor's sweep frees those that have been unused for an hour. Because of those two costs, a ring goes outside only if its ticks would lack their 32 pieces,
+and not whenever it is smaller than usual. Numbers of segments are used again, so the link also has the time of its making. A folder that cannot even hold the index lists its ranks as links.
+
+What remains cannot be mended: a process that gets no shared memory of either kind has nowhere to record. The trace marks that.
+
 ## Options that lost
 
 | Option | Why not |
@@ -51,7 +67,7 @@ the rings that it watches, and a reader that finds the mark waits for its word, 
 | Save the steps without a rank that has no ring, as if it had ended | It runs, and the others wait for it. The ten slowest would not be exact, and the blame would fall on another |
 | Put such a ring in a file on disk, or in anonymous memory | The first takes page faults in recording calls. The second goes with its process, before a late agent has read it |
 
-A wrong guess of mine: I took the study's "32 full pieces" for a size that every host can afford. With 64 MB of shared memory and 256 ranks it would leave some without a ring. So it is bounded by the rank's share.
+A wrong guess of mine: I took the study's "32 full pieces" for a size that every host can afford. With 64 MB of shared memory and 256 ranks it would leave some without a ring. So in a file it is bounded by the rank's share.
 
 ## What it costs
 

@@ -118,11 +118,12 @@ def test_an_exit_finishes_open_handles(tmp_path, status, gaps, dead):
 def test_full_tmpfs_is_a_harmless_failure(tmp_path):
     if call("unshare", "--map-root-user", "--mount", "true", status=None).returncode != 0:
         pytest.skip("cannot make a mount namespace")
-    script = 'mount -t tmpfs -o size=8k,mode=700 none "$LAGGARD_RINGS" && "$0" && ls -A "$LAGGARD_RINGS"'
-    done = call("unshare", "--map-root-user", "--mount", "sh", "-c", script, BUILD / "minimal",
+    script = ('echo 0 > /proc/sys/kernel/shmmni && mount -t tmpfs -o size=8k,mode=700 none "$LAGGARD_RINGS" && "$0" &&'
+              'ls -A "$LAGGARD_RINGS"')
+    done = call("unshare", "--map-root-user", "--mount", "--ipc", "sh", "-c", script, BUILD / "minimal",
                 LAGGARD_RINGS=str(tmp_path))
     assert re.fullmatch("laggard: .*No space left on device\n", done.stderr)
-    assert done.stdout == "unmade\n"  # The word of it, which takes no room.
+    assert done.stdout == "unlisted\n"  # The word of it, which takes no room.
 
 
 def test_minimal_example_names_the_rank_that_it_slows(tmp_path):

@@ -6,9 +6,12 @@
 
 **Cause** Handlers that are older than `main` run with the destructors, which are told no status. So they do when the plug-in is unloaded.
 
-**Fix** `exit` first runs its thread's handlers. The plug-in gives the main thread one that is the C library's `sem_post`, and so outlives it. If that has run when the destructors come,
-the process is exiting, the ring is left open, and its status decides. A handler of our own would keep the plug-in loaded, and one of `on_exit` would outlive its code.
+**Fix** If its handlers are still due when its destructors run, the plug-in asks `backtrace` whether `exit` is among its callers. If so, the ring is left open, and the process's status decides.
 
-**Still open** If another thread calls `exit`, nothing tells that from unloading.
+| Option | Why not |
+|---|---|
+| A handler for the main thread, which `exit` runs first. It was the C library's `sem_post`, so as to outlive the plug-in | Built first. It missed an `exit` on any other thread |
+| A handler of our own, or one of `on_exit` | The first keeps the plug-in loaded, and the second outlives its code |
+| `_Unwind_Backtrace` | Every program with the static recorder would need `libgcc_s` at its start. `backtrace` loads it only here |
 
 **Test** `tests/bugs/ends/early_plug_in_takes_a_failure_for_a_finish.py`.

@@ -12,8 +12,8 @@ The same ring needs no outage if the program marks no step: a host that was give
 piece that takes several of those multiplies the tick by 8 or more. A tick's end is chosen when it begins, and stays
 when the ring is freed.
 
-**Fix** A ring has room for 32 pieces of ticks, by [the rule on ends](../known-ends.md), and the same outage makes ticks of 10 s. It is still open where a host
-has too little memory for that, since long ticks are better than no ring. These ways were thought through, and not built:
+**Fix** A ring has room for 32 pieces of ticks, by [the rule on ends](../known-ends.md), and the same outage makes ticks of 10 s. Where the folder
+has too little room for that, the ring [lies outside it](../known-ends.md#rings-outside-their-folder). With 100 KB for a host, the same outage made ticks of 82 s before that. These ways were thought through, and not built:
 
 | Option | Why not |
 |---|---|

@@ -162,7 +162,10 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
-  if (agent.has_run_ended() && !agent.has_failed()) forsake_rings(flags.rings);
+  if (agent.has_run_ended() && !agent.has_failed()) {
+    forsake_rings(flags.rings);
+    if (cluster.supervisor.empty()) free_outside_rings(flags.rings);  // Nobody else would.
+  }
   if (witness && !agent.has_run_ended()) witness->let_go();
   if (agent.has_failed()) {
     fmt::print(

@@ -195,7 +195,7 @@ TEST_F(HandleTest, NoRoomForTheRingIsAFailureThatLeavesOnlyWordOfThat) {
   };
   EXPECT_EXIT(open_with_small_files(), testing::ExitedWithCode(-LAGGARD_SYSTEM), "");
   EXPECT_EQ(only_ring()->status().unreadable, Lack::kNoRing);
-  remove_all(folder_ / kUnmadeName);
+  remove_all(folder_ / kUnlistedName);
   EXPECT_TRUE(is_empty(folder_));
 }
 

@@ -15,6 +15,7 @@
 #include "model/error.h"
 #include "recorder/library/clock.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/library/outside_ring.h"
 #include "recorder/library/ring_lock.h"
 #include "recorder/piece_reader.h"
 #include "recorder/process_handles.h"
@@ -134,6 +135,60 @@ int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
   return clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC) - pieces.unix_ahead_ns();
 }
 
+Descriptor open_folder(const std::filesystem::path& folder) {
+  return Descriptor(open(folder.c_str(), O_PATH | O_CLOEXEC));
+}
+
+// The ranks that have a file with that ending.
+std::vector<uint32_t> ranks_with(const std::filesystem::path& folder, const char* suffix) {
+  std::vector<uint32_t> ranks;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    if (uint32_t rank = 0; entry->path().extension() == suffix &&
+                           std::sscanf(entry->path().filename().c_str(), "%u", &rank) == 1)
+      ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+struct Mapping {
+  std::shared_ptr<RingHeader> ring{};
+  RingShape shape{};
+  Lack lack = Lack::kNone;
+};
+
+std::shared_ptr<RingHeader> owned(void* memory, size_t bytes) {
+  return {static_cast<RingHeader*>(memory), [bytes](RingHeader* ring) { munmap(ring, bytes); }};
+}
+
+Mapping map_file(const std::filesystem::path& path, const IndexEntry& entry) {
+  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!file.is_open() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
+    throw Error("cannot open {}: {}", path.string(), std::strerror(errno));
+  }
+  struct stat status {};
+  RingShape shape{};
+  if (fstat(file.get(), &status) != 0 || pread(file.get(), &shape, sizeof shape, 0) < 0) shape = {};
+  const auto bytes = static_cast<size_t>(status.st_size);
+  if (const Lack why = check_shape(shape, entry, bytes); why != Lack::kNone) return {.lack = why};
+
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (memory == MAP_FAILED) {
+    throw Error("cannot map {}: {} (each ring counts toward vm.max_map_count)", path.string(),
+                std::strerror(errno));
+  }
+  return {owned(memory, bytes), shape};
+}
+
+Mapping map_outside(const Descriptor& folder, const IndexEntry& entry) {
+  const OutsideRing outside = map_outside_ring(folder.get(), entry.rank);
+  if (outside.memory == nullptr) return {.lack = Lack::kNoRing};
+  std::shared_ptr<RingHeader> ring = owned(outside.memory, outside.bytes);
+  const RingShape shape = ring->shape;
+  return {std::move(ring), shape, check_shape(shape, entry, outside.bytes)};
+}
+
 }  // namespace
 
 Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_bytes) {
@@ -151,32 +206,24 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }
 
-std::unique_ptr<Ring> unmade_ring(const IndexEntry& entry) {
+std::unique_ptr<Ring> map_unlisted_ring(const std::filesystem::path& folder,
+                                        const IndexEntry& entry, ProcessProbes& probes) {
+  if (std::error_code none; exists(folder / ring_file_name(entry.rank).data(), none))
+    return map_ring(folder, entry, probes);
   return std::make_unique<UnreadableRing>(entry, Lack::kNoRing);
 }
 
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
                                ProcessProbes& probes) {
   const std::filesystem::path path = folder / ring_file_name(entry.rank).data();
-  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  if (!file.is_open() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
-    throw Error("cannot open {}: {}", path.string(), std::strerror(errno));
+  Mapping mapping = map_file(path, entry);
+  if (mapping.lack == Lack::kDamaged) {
+    if (const Descriptor links = open_folder(folder); has_outside_ring(links.get(), entry.rank))
+      mapping = map_outside(links, entry);
   }
-  struct stat status {};
-  RingShape shape{};
-  if (fstat(file.get(), &status) != 0 || pread(file.get(), &shape, sizeof shape, 0) < 0) shape = {};
-  const auto bytes = static_cast<size_t>(status.st_size);
-  if (const Lack why = check_shape(shape, entry, bytes); why != Lack::kNone) {
-    return std::make_unique<UnreadableRing>(entry, why);
-  }
-
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (memory == MAP_FAILED) {
-    throw Error("cannot map {}: {} (each ring counts toward vm.max_map_count)", path.string(),
-                std::strerror(errno));
-  }
-  std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
-                                   [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
+  if (mapping.lack != Lack::kNone) return std::make_unique<UnreadableRing>(entry, mapping.lack);
+  std::shared_ptr<RingHeader>& ring = mapping.ring;
+  const RingShape& shape = mapping.shape;
   const auto [pid_namespace, start_ticks, pid] = shape.process;
   // A lock speaks for its own ring alone.
   std::shared_ptr<ProcessProbe> own;
@@ -198,17 +245,21 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
 }
 
 void forsake_rings(const std::filesystem::path& folder) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
-       entry.increment(error)) {
-    if (entry->path().extension() != ".ring") continue;
-    const Descriptor file(
-        open(entry->path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  const Descriptor links = open_folder(folder);
+  for (const uint32_t rank : ranks_with(folder, ".ring")) {
+    const Descriptor file(openat(links.get(), ring_file_name(rank).data(),
+                                 O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
     uint64_t magic = 0;
     if (pread(file.get(), &magic, sizeof magic, 0) != sizeof magic || magic != kRingMagic) continue;
     std::ignore = pwrite(file.get(), &RingHeader::kFinished, sizeof RingHeader::kFinished,
                          offsetof(RingHeader, forsaken));
   }
+}
+
+void free_outside_rings(const std::filesystem::path& folder) {
+  const Descriptor links = open_folder(folder);
+  for (const uint32_t rank : ranks_with(folder, kOutsideSuffix))
+    free_outside_ring(links.get(), rank);
 }
 
 }  // namespace laggard

@@ -29,7 +29,11 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
 // Tells the processes of a launch that tracing is over, so that none waits for room in its ring.
 void forsake_rings(const std::filesystem::path& folder);
 
-// Stands for the ring that a process could not make.
-std::unique_ptr<Ring> unmade_ring(const IndexEntry& entry);
+// For a process that is not in the index, and may have been unable to make a ring.
+std::unique_ptr<Ring> map_unlisted_ring(const std::filesystem::path& folder,
+                                        const IndexEntry& entry, ProcessProbes& probes);
+
+// Removing a folder does not free those of its rings that lie outside it.
+void free_outside_rings(const std::filesystem::path& folder);
 
 }  // namespace laggard

@@ -14,7 +14,7 @@ namespace {
 class IndexFollower final : public RingFinder {
  public:
   explicit IndexFollower(const std::filesystem::path& folder)
-      : folder_(folder), index_(folder / kIndexName), unmade_(folder / kUnmadeName) {}
+      : folder_(folder), index_(folder / kIndexName), unlisted_(folder / kUnlistedName) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     for (const IndexEntry& entry : read_new_entries()) {
@@ -24,7 +24,7 @@ class IndexFollower final : public RingFinder {
       }
       read_bytes_ += sizeof entry;
     }
-    find_unmade();
+    find_unlisted();
     return std::exchange(found_, {});
   }
 
@@ -35,9 +35,9 @@ class IndexFollower final : public RingFinder {
            !seen_.contains(entry.rank);
   }
 
-  void find_unmade() {
+  void find_unlisted() {
     std::error_code none;
-    for (std::filesystem::directory_iterator link(unmade_, none), end; link != end;
+    for (std::filesystem::directory_iterator link(unlisted_, none), end; link != end;
          link.increment(none)) {
       IndexEntry entry{};
       if (std::sscanf(link->path().filename().c_str(), "%u", &entry.rank) != 1 ||
@@ -46,7 +46,7 @@ class IndexFollower final : public RingFinder {
               1 ||
           !is_new(entry))
         continue;
-      found_.push_back(unmade_ring(entry));
+      found_.push_back(map_unlisted_ring(folder_, entry, probes_));
       seen_.insert(entry.rank);
     }
   }
@@ -65,7 +65,7 @@ class IndexFollower final : public RingFinder {
 
   std::filesystem::path folder_;
   std::filesystem::path index_;
-  std::filesystem::path unmade_;
+  std::filesystem::path unlisted_;
   off_t read_bytes_ = 0;
   uint32_t ranks_ = 0;
   std::unordered_set<uint32_t> seen_;

@@ -1,5 +1,6 @@
 #include "launch/host/launch_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -12,8 +13,11 @@
 #include "launch/site/interface.h"
 #include "model/sequences.h"
 #include "paths/layout.h"
+#include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
+#include "recorder/library/outside_ring.h"
 #include "recorder/library/ring_file.h"
+#include "recorder/mapped_ring.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
@@ -36,19 +40,27 @@ bool is_ring(const fs::path& file) { return file.extension() == ".ring"; }
 // Or a note on one, whose name begins with that file's.
 bool is_of_path_file(const fs::path& file) { return paths::is_of_paths(file.filename().string()); }
 
+auto key_of(const ProcessId& process) {
+  return std::tuple(process.pid_namespace, process.start_ticks, process.pid);
+}
+
 auto process_at(const fs::path& file, size_t offset) {
   ProcessId process;
   std::ifstream(file, std::ios::binary)
       .seekg(static_cast<std::streamoff>(offset))
       .read(reinterpret_cast<char*>(&process), sizeof process);
-  return std::tuple(process.pid_namespace, process.start_ticks, process.pid);
+  return key_of(process);
 }
 
 // Those in `first` whose processes have a ring in `folder`.
 std::set<std::string> own_path_files(const fs::path& first, const fs::path& folder) {
   std::set<decltype(process_at({}, 0))> processes;
+  const Descriptor rings(open(folder.c_str(), O_PATH | O_CLOEXEC));
   for (const fs::path& file : files_in(folder)) {
-    if (is_ring(file)) processes.insert(process_at(file, offsetof(RingShape, process)));
+    if (RingShape shape{};
+        is_ring(file) &&
+        read_from_ring(rings.get(), std::atoi(file.stem().c_str()), 0, &shape, sizeof shape))
+      processes.insert(key_of(shape.process));
   }
   processes.erase({0, 0, 0});
   std::set<std::string> names;
@@ -124,6 +136,7 @@ void gather_path_files(const fs::path& first, const fs::path& folder) {
 void free_launch_files(const fs::path& first, const fs::path& folder) {
   std::error_code ignored;
   std::set<std::string> own = own_path_files(first, folder);
+  free_outside_rings(folder);
   const fs::path empty = folder / "empty";
   for (const fs::path& file : files_in(folder)) {
     if (is_ring(file) && std::ofstream{empty}.is_open()) fs::rename(empty, file, ignored);

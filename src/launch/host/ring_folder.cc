@@ -14,6 +14,7 @@
 #include "format/record.h"
 #include "model/error.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/library/outside_ring.h"
 #include "recorder/mapped_ring.h"
 #include "recorder/ring.h"
 
@@ -65,6 +66,7 @@ void remove_all_but_kept_rows(const fs::path& folder) {
 
 // A batch system's SIGKILL leaves nobody to sweep. A folder in use is locked.
 void sweep_abandoned() {
+  free_abandoned_outside_rings(kAbandonedSeconds);
   std::error_code error;
   for (fs::directory_iterator entry(kSharedMemory, error), end; entry != end;
        entry.increment(error)) {
@@ -119,8 +121,10 @@ RingFolder::~RingFolder() { close(lock_); }
 
 void RingFolder::finish() const {
   std::error_code ignored;
-  for (uint32_t launch = 1; fs::is_directory(launch_folder(path_, launch), ignored); ++launch)
+  for (uint32_t launch = 1; fs::is_directory(launch_folder(path_, launch), ignored); ++launch) {
     forsake_rings(launch_folder(path_, launch));
+    if (reasons_to_stay_ == 0) free_outside_rings(launch_folder(path_, launch));
+  }
   if (reasons_to_stay_ == 0) fs::remove_all(path_, ignored);
 }
 

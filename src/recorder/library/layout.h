@@ -37,8 +37,9 @@ inline constexpr uint64_t kRingMagic = 0x33474e495247414c;  // "LAGRING3"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
 // A folder with a symbolic link "RANK", whose text is the number of ranks, for each process that
-// could not make its ring. Links take no room, so they can be made where all memory is taken.
-inline constexpr char kUnmadeName[] = "unmade";
+// is not in the index: that had no room, or the process could make no ring. Links take no room, so
+// they can be made where all memory is taken.
+inline constexpr char kUnlistedName[] = "unlisted";
 // A symbolic link whose text, "RANKS:PORT:DEPTH-NAME", tells the folder's launch from others of the
 // same job. Its ranks meet at that port, if it is not zero. See inherit_depth for the depth.
 inline constexpr char kLaunchName[] = "launch";

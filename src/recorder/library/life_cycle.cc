@@ -1,12 +1,14 @@
 #include "recorder/library/life_cycle.h"
 
+#include <dlfcn.h>
+#include <execinfo.h>
 #include <link.h>
 #include <pthread.h>
-#include <semaphore.h>
 
 #include <atomic>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <utility>
 
 #include "recorder/library/c_library.h"
@@ -15,13 +17,10 @@
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*)(void*), void*, void*) noexcept;
 
-// Like that, but the handler runs as its thread ends or calls exit, before all others.
-// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
-extern "C" [[gnu::visibility("default")]] int __cxa_thread_atexit_impl(void (*)(void*), void*,
-                                                                       void*);
-
 // A program that is linked statically has none.
 #pragma weak _DYNAMIC
+// Before glibc 2.34 it lies with dlopen, in a library that other programs may lack.
+#pragma weak dladdr
 
 namespace laggard {
 namespace {
@@ -32,7 +31,6 @@ bool (*recording_goes_on)() = nullptr;  // Null once the finish cannot wait.
 bool is_put_off = false;
 void (*finish_after_exit)() = nullptr;
 bool is_exit_good = false;
-bool are_destructors_running = false;
 constinit std::atomic<void (*)(bool)> status_notes[2] = {};
 pid_t process = 0;
 pthread_key_t threads_end;
@@ -55,7 +53,6 @@ void at_exit(int status, void* /*unused*/) {
 
 // A handler that is added now runs after the destructors of all objects.
 [[gnu::destructor]] void finish_last() {
-  are_destructors_running = true;
   recording_goes_on = nullptr;
   if (is_put_off && on_exit(at_exit, nullptr) != 0) at_exit(0, nullptr);
 }
@@ -112,34 +109,36 @@ auto as_handler(Function* function) {
   return reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(function));
 }
 
-// Is posted when the main thread calls exit. It and its handler, which is the C library's, outlive
-// the plug-in. A handler of our own would keep that from being unloaded.
-sem_t* exit_of_main_thread = nullptr;
-
-bool is_main_thread() { return syscall(SYS_gettid) == getpid(); }
-
-void watch_exit_of_main_thread() {
-  if (exit_of_main_thread != nullptr || !is_main_thread()) return;
-  auto* const sign = static_cast<sem_t*>(std::malloc(sizeof(sem_t)));
-  if (sign == nullptr || sem_init(sign, 0, 0) != 0) return std::free(sign);
-  __cxa_thread_atexit_impl(as_handler(&sem_post), sign, sign);
-  exit_of_main_thread = sign;
+// On any thread, and also after main has returned.
+bool is_called_by_exit() {
+  void* callers[64];
+  auto* const volatile describe = &dladdr;
+  for (const void* caller : std::span(callers, backtrace(callers, std::size(callers)))) {
+    // The call may be the last instruction of its function.
+    if (Dl_info place{}; describe != nullptr &&
+                         describe(static_cast<const char*>(caller) - 1, &place) != 0 &&
+                         place.dli_sname != nullptr && std::strcmp(place.dli_sname, "exit") == 0)
+      return true;
+  }
+  return false;
 }
+
+constinit std::atomic<int> handlers_due = 0;
+bool is_status_hidden = false;
 
 // A plug-in's handlers run with its destructors if it is unloaded, or if they are older than main.
 // They are then told zero, which says nothing if the process is exiting. Its status decides then.
-bool is_status_hidden() {
-  int posted = 0;
-  return are_destructors_running && exit_of_main_thread != nullptr &&
-         sem_getvalue(exit_of_main_thread, &posted) == 0 && posted > 0;
+[[gnu::destructor]] void ask_why_destructors_run() {
+  is_status_hidden = handlers_due > 0 && is_called_by_exit();
 }
 
 // A handler of on_exit would outlive its code.
 template <void (*kHandler)(int status, void*)>
 void watch_exit_from_plug_in() {
-  watch_exit_of_main_thread();
+  ++handlers_due;
   void (*const handler)(void*, int) = [](void* unused, int status) {
-    if (!is_status_hidden()) kHandler(status, unused);
+    --handlers_due;
+    if (!is_status_hidden) kHandler(status, unused);
     if (std::exchange(has_key, false)) pthread_key_delete(threads_end);
   };
   __cxa_atexit(as_handler(handler), nullptr, &__dso_handle);

@@ -17,6 +17,7 @@
 #include "laggard/laggard.h"
 #include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/library/outside_ring.h"
 #include "recorder/library/ring_lock.h"
 #include "recorder/library/supervisor_watch.h"
 
@@ -232,9 +233,8 @@ bool has_another_proxy(const Descriptor& folder, const Options& options) {
 
 // Empty if there is no such ring, or it has been freed.
 std::optional<ProcessId> process_of(const Descriptor& folder, uint32_t rank) {
-  const Descriptor ring(openat(folder.get(), ring_file_name(rank).data(), O_RDONLY | O_CLOEXEC));
   RingShape shape{};
-  if (read(ring.get(), &shape, sizeof shape) != sizeof shape) return std::nullopt;
+  if (!read_from_ring(folder.get(), rank, 0, &shape, sizeof shape)) return std::nullopt;
   return shape.process;
 }
 
@@ -258,10 +258,8 @@ bool all_have_ended(const Descriptor& folder, int64_t ticks_before) {
 bool ended_before(const Descriptor& folder, uint32_t rank, int64_t ns) {
   const std::optional<ProcessId> process = process_of(folder, rank);
   if (!process) return true;  // Its ring has been freed.
-  const Descriptor ring(openat(folder.get(), ring_file_name(rank).data(), O_RDONLY | O_CLOEXEC));
   PieceStart last{};
-  constexpr off_t kLastStart = offsetof(RingHeader, open.start);
-  return pread(ring.get(), &last, sizeof last, kLastStart) == sizeof last &&
+  return read_from_ring(folder.get(), rank, offsetof(RingHeader, open.start), &last, sizeof last) &&
          last.ns - last.drift_ns < ns && has_ended(*process);
 }
 
@@ -326,20 +324,32 @@ uint64_t fair_share(const Descriptor& folder, const Options& options) {
          std::min<uint32_t>(options.size, kMostRanksOnAHost);
 }
 
-int announce(const Descriptor& folder, const IndexEntry& entry) {
+// The link stands for an entry of the index. A second try that succeeds takes it back.
+int note_as_unlisted(const Descriptor& folder, const Options& options, bool is_unlisted) {
+  char link[sizeof kUnlistedName + 16], ranks[16];
+  std::snprintf(link, sizeof link, "%s/%d", kUnlistedName, options.rank);
+  if (!is_unlisted) return unlinkat(folder.get(), link, 0) == 0 ? LAGGARD_OK : LAGGARD_SYSTEM;
+  std::snprintf(ranks, sizeof ranks, "%d", options.size);
+  mkdirat(folder.get(), kUnlistedName, S_IRWXU);
+  return agree_on(folder, link, ranks);
+}
+
+int announce(const Descriptor& folder, const Options& options) {
   const Descriptor index(
       openat(folder.get(), kIndexName, kFileFlags | O_APPEND, S_IRUSR | S_IWUSR));
+  const IndexEntry entry{static_cast<uint32_t>(options.rank), static_cast<uint32_t>(options.size)};
+  struct stat status {};
+  if (!read_status("", status, index.get()) || !may_write(status.st_size + sizeof entry) ||
+      write(index.get(), &entry, sizeof entry) != sizeof entry)
+    return note_as_unlisted(folder, options, true);
   IndexEntry first{};
-  if (!index.is_open() || write(index.get(), &entry, sizeof entry) != sizeof entry ||
-      pread(index.get(), &first, sizeof first, 0) != sizeof first) {
-    return LAGGARD_SYSTEM;
-  }
+  if (pread(index.get(), &first, sizeof first, 0) != sizeof first) return LAGGARD_SYSTEM;
   return first.ranks == entry.ranks ? LAGGARD_OK : LAGGARD_TAKEN;
 }
 
 // Where memory is short, the tables for the most regions would take much of it, so there is room
 // for fewer.
-RingShape settle_shape(Options& options, uint64_t room_bytes) {
+RingShape settle_shape(Options& options, uint64_t room_bytes, bool is_file) {
   constexpr uint64_t kLeastRoomToGrow = uint64_t{2} << 20;
   constexpr uint64_t kRoomForARegion = 512;
   constexpr uint32_t kFewestRegions = 256;
@@ -348,7 +358,7 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   options.max_regions += options.tools_regions;
   const RingShape shape = shape_for(options, room_bytes);
   if (!options.grows) return shape;
-  const bool may_be_long = may_write(ring_file_bytes(shape));
+  const bool may_be_long = !is_file || may_write(ring_file_bytes(shape));
   if (room_bytes >= kLeastRoomToGrow && may_be_long) {
     options.most_growth = room_bytes - std::min<uint64_t>(room_bytes, first_file_bytes(shape));
     options.has_all_memory = !options.is_handle && !tools_word.expects_no_regions &&
@@ -372,27 +382,72 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
 }
 
-int fill(const Descriptor& folder, const Descriptor& file, Options options, Recorder** recorder) {
+// Gives memory to the parts that have it from the start, by `take(begin, end)`, and sets them up.
+template <typename Take>
+int set_up(const Descriptor& folder, char* memory, RingShape shape, const Options& options,
+           Take take, Recorder** recorder) {
   const Clock clock(options.avoids_cycle_counter ? ClockSource::kMonotonic : host().clock);
-  RingShape shape = settle_shape(options, fair_share(folder, options));
   shape.process = host().process;
+  int result = take(0, shape.table_offset + first_table_bytes(shape, options));
+  if (result == LAGGARD_OK)
+    result =
+        take(shape.pieces_offset, first_file_bytes(shape) + first_growth_bytes(shape, options));
+  if (result == LAGGARD_OK) {
+    Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
+    result = announce(folder, options);
+    if (result == LAGGARD_OK) *recorder = made;
+  }
+  if (result != LAGGARD_OK) munmap(memory, ring_file_bytes(shape));
+  return result;
+}
+
+int fill_file(const Descriptor& folder, const Descriptor& file, const RingShape& shape,
+              const Options& options, Recorder** recorder) {
   const size_t bytes = ring_file_bytes(shape);
   if (!may_write(bytes)) return fail(EFBIG);
   if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) return LAGGARD_SYSTEM;
   auto* const memory =
       static_cast<char*>(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
   if (memory == MAP_FAILED) return LAGGARD_SYSTEM;
-  int result = reserve(file, memory, 0, shape.table_offset + first_table_bytes(shape, options));
-  if (result == LAGGARD_OK)
-    result = reserve(file, memory, shape.pieces_offset,
-                     first_file_bytes(shape) + first_growth_bytes(shape, options));
-  if (result == LAGGARD_OK) {
-    Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
-    result = announce(folder, {shape.rank, shape.ranks});
-    if (result == LAGGARD_OK) *recorder = made;
-  }
-  if (result != LAGGARD_OK) munmap(memory, bytes);
+  const auto take = [&](size_t begin, size_t end) { return reserve(file, memory, begin, end); };
+  return set_up(folder, memory, shape, options, take, recorder);
+}
+
+int fill_outside(const Descriptor& folder, Options options, Recorder** recorder) {
+  // Enough for any ring, but not the plenty that would have it take all its memory at once.
+  constexpr uint64_t kRoomBytes = uint64_t{20} << 20;
+  const RingShape shape = settle_shape(options, kRoomBytes, /*is_file=*/false);
+  char* const memory = make_outside_ring(folder.get(), options.rank, ring_file_bytes(shape)).memory;
+  if (memory == nullptr) return LAGGARD_SYSTEM;
+  const auto take = [&](size_t begin, size_t end) {
+    if (!take_memory(memory + begin, end - begin)) return fail(ENOMEM);
+    std::memset(memory + begin, 0, end - begin);
+    return int{LAGGARD_OK};
+  };
+  const int result = set_up(folder, memory, shape, options, take, recorder);
+  if (result != LAGGARD_OK) free_outside_ring(folder.get(), options.rank);
   return result;
+}
+
+// A ring lies outside if its file would be cramped, or cannot be had. A cramped one is the last
+// resort. A program may have tens of thousands of handles, and can wait for room or give up.
+int fill(const Descriptor& folder, const Descriptor& file, const Options& options,
+         Recorder** recorder) {
+  const uint64_t room_bytes = fair_share(folder, options);
+  Options in_file = options;
+  const RingShape shape = settle_shape(in_file, room_bytes, /*is_file=*/true);
+  if (options.is_handle) return fill_file(folder, file, shape, in_file, recorder);
+  if (is_cramped(in_file, room_bytes)) {
+    const int result = fill_outside(folder, options, recorder);
+    return result != LAGGARD_SYSTEM ? result : fill_file(folder, file, shape, in_file, recorder);
+  }
+  if (const int result = fill_file(folder, file, shape, in_file, recorder);
+      result != LAGGARD_SYSTEM)
+    return result;
+  const int reason = errno;
+  if (ftruncate(file.get(), 0) != 0) return fail(reason);
+  const int result = fill_outside(folder, options, recorder);
+  return result != LAGGARD_SYSTEM ? result : fail(reason);
 }
 
 // Under `laggard run` nobody else may be left to say so. A supervisor that is only late has yet to
@@ -403,29 +458,21 @@ void warn_if_supervisor_is_gone(const char* folder_path) {
              stderr);
 }
 
-// Otherwise the run would wait for this rank to start. A second try that succeeds takes it back.
-void note_whether_unmade(const Descriptor& folder, const Options& options, bool is_unmade) {
-  char link[sizeof kUnmadeName + 16], ranks[16];
-  std::snprintf(link, sizeof link, "%s/%d", kUnmadeName, options.rank);
-  if (!is_unmade) return void(unlinkat(folder.get(), link, 0));
-  std::snprintf(ranks, sizeof ranks, "%d", options.size);
-  mkdirat(folder.get(), kUnmadeName, S_IRWXU);
-  agree_on(folder, link, ranks);
-}
-
 int create_ring(const Descriptor& folder, const char* name, const Options& options,
                 Recorder** recorder) {
   const Descriptor file(openat(folder.get(), name, kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
   void* const lock = options.is_handle ? MAP_FAILED : lock_ring(folder.get(), name);
   if (options.launch[0] != '\0') leave_signs(folder, options);
+  note_as_unlisted(folder, options, false);
   const int result = fill(folder, file, options, recorder);
   const int reason = errno;
   if (result != LAGGARD_OK) {
     unlinkat(folder.get(), name, 0);
     unlock_ring(lock);
   }
-  if (result != LAGGARD_TAKEN) note_whether_unmade(folder, options, result == LAGGARD_SYSTEM);
+  // Otherwise the run would wait for this rank to start.
+  if (result == LAGGARD_SYSTEM) note_as_unlisted(folder, options, true);
   errno = reason;
   return result;
 }

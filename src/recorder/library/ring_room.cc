@@ -68,7 +68,7 @@ RingShape shape_for(Options& options, uint64_t room_bytes) {
 
   uint64_t ring_bytes = options.step_bytes = step_bytes_for(options, room_bytes);
   if (options.windows != Windows::kSteps) {
-    // A host that is short of memory gets long ticks rather than no ring.
+    // A host that has no other memory gets long ticks rather than no ring.
     const uint64_t least_bytes = std::min(least_tick_bytes(first_regions(options)), room_bytes / 2);
     ring_bytes += round_up(std::max(ring_bytes / (kRingParts - 1), least_bytes), 8) +
                   spare_tick_bytes(first_regions(options));
@@ -83,6 +83,10 @@ RingShape shape_for(Options& options, uint64_t room_bytes) {
           .patient = options.patient,
           .process = {},
           .opened_unix_ns = 0};
+}
+
+bool is_cramped(const Options& options, uint64_t room_bytes) {
+  return room_bytes / 2 < least_tick_bytes(first_regions(options));
 }
 
 uint32_t first_table_bytes(const RingShape& shape, const Options& options) {

@@ -11,6 +11,9 @@ namespace laggard {
 // The sizes that `options` leaves open are chosen so that the file takes about `room_bytes` at
 // most. It fills in `options.step_bytes`.
 RingShape shape_for(Options& options, uint64_t room_bytes);
+// Whether so little room leaves a ring of those options too few pieces for its ticks, so that they
+// would get far longer than an outage.
+bool is_cramped(const Options& options, uint64_t room_bytes);
 // The part of the region table that has memory from the start.
 uint32_t first_table_bytes(const RingShape& shape, const Options& options);
 // Likewise of the room to grow.

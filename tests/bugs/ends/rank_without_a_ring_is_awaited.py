@@ -3,8 +3,10 @@
 `status` says only that they cannot be heard.
 
 Promise: steps that cannot be whole are gaps with their true cause, and name the ranks.
-Trigger: the folder of eight ranks' rings has 160 KB. CONTROL=1 gives it 16 MB.
+Trigger: the folder of eight ranks' rings has 160 KB, and System V memory is refused. CONTROL=1 gives it 16 MB.
 """
+from pathlib import Path
+
 from lib.cluster import CONTROL, main, sh, wait_for
 
 RANKS = 8
@@ -12,6 +14,7 @@ RANKS = 8
 
 def test(lab):
     sh("mount", "-t", "tmpfs", "-o", f"mode=0700,size={'16m' if CONTROL else '160k'}", "tmpfs", lab.rings("h0"))
+    Path("/proc/sys/kernel/shmmni").write_text("0")  # Of this script's own namespace.
     lab.cluster(aggregators=["a0"], flags=["--block-steps", 8])
     lab.roles_for("h0")
     lab.launch([("h0", "s:100:600")] * RANKS)

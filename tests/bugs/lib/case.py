@@ -66,12 +66,12 @@ def new_folder():
 
 
 def judge_in_namespaces(ask, *more):
-    """Runs the script again with a network, mounts and processes of its own, so that nothing outlives it or is
-    reached outside. There `ask` gets a new folder. `more` are further words for unshare."""
+    """Runs the script again with a network, mounts, IPC and processes of its own, so that nothing outlives it or
+    is reached outside. There `ask` gets a new folder. `more` are further words for unshare."""
     if folder := os.environ.get("CASE_FOLDER"):
         status = judge(lambda: ask(folder))
         os._exit(status and status + 10)  # unshare's own failure is 1.
-    command = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--fork", "--kill-child", *more,
+    command = ["unshare", "--net", "--mount", "--ipc", "--pid", "--mount-proc", "--fork", "--kill-child", *more,
                sys.executable, os.path.abspath(sys.argv[0]), LAGGARD, *sys.argv[2:]]
     status = subprocess.run(command, env={**os.environ, "CASE_FOLDER": new_folder()}).returncode
     sys.exit({0: RIGHT, BUG + 10: BUG}.get(status, SET_UP_FAILED))

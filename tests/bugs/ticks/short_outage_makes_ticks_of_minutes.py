@@ -5,7 +5,8 @@ saves nothing, and a host that is lost or given back then takes all of it with i
 Promises: ticks "double as its ring fills" and "shorten again afterwards" (docs/windows.md#how-long-a-tick-is); "A lost
 host takes the steps since the last look with it" (docs/cluster.md#the-beat).
 
-Trigger: rings of 32 KB for 200 regions. The control has rings of the usual size.
+Trigger: one host has rings of 32 KB for 200 regions, and the other 100 KB of shared memory. The control has rings of
+the usual size.
 
 Cause: RingWriter::tick_doublings (src/recorder/library/ring_writer.cc) doubles for each 32nd of the room, so a piece
 that takes several of those multiplies the tick by 8 or more. A tick's end is chosen when it begins, and stays when the
@@ -14,10 +15,12 @@ ring is freed.
 import re
 
 from lib.case import require
-from lib.cluster import CONTROL, main, wait_for
+from lib.cluster import CONTROL, main, sh, wait_for
 
 
 def test(lab):
+    if not CONTROL:
+        sh("mount", "-t", "tmpfs", "-o", "mode=0700,size=100k", "tmpfs", lab.rings("h1"))
     lab.cluster(aggregators=["a0"], flags=["--block-seconds", 3])
     lab.roles_for("h0", "h1")
     env = {"LAGGARD_WINDOWS": "clock", "MORE_REGIONS": "200", **({} if CONTROL else {"LAGGARD_RING_BYTES": "32768"})}
