@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Holds the hardest cases against the limits of 10 µs a call and 1% of a run, and fails if any passes one.
 
-It needs four quiet cores. lammps_steps.py does the same for a real program on all cores.
+It needs four quiet cores. bench/coin does the same for a real program on all cores.
 """
 
 import argparse

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "model/beat.h"
 #include "model/schedule.h"
 #include "net/node.h"
 #include "tree/timing.h"
@@ -20,7 +21,8 @@ class RunClock {
 
   // The first beat after `now`, on this host's clock. It is the same moment on every host.
   net::Time next_beat(net::Time now, net::Time beat = kBeat) const {
-    return now + beat - net::Time(ns_at(now)) % beat;
+    const net::Time time(ns_at(now));
+    return now + beat_after(time, beat) - time;
   }
 
   void hear(int64_t ns, net::Time now) {
