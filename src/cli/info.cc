@@ -105,6 +105,10 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
     text += fmt::format("{:<11} {}\n", title, value);
   };
   line("Run", printable(trace.header().run()));
+  const format::Description description = query::description_of(trace);
+  if (!description.job().empty()) line("Job", printable(description.job()));
+  for (const std::string& tag : description.tags()) line("Tag", printable(tag));
+  if (!description.command().empty()) line("Command", printable(description.command()));
   line("State", state_text(trace, live));
   line("Ranks", trace.ranks());
   if (!trace.hosts().names.empty()) line("Hosts", trace.hosts().names.size());

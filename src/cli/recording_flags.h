@@ -11,6 +11,7 @@ class RecordingFlags {
  public:
   void add_to(CLI::App& app);
   launch::RecordingOptions options() const;
+  uint64_t budget_bytes() const { return options_.settings.budget_bytes; }
 
  private:
   const CLI::App* app_ = nullptr;

@@ -1,6 +1,5 @@
 #include "analysis/report/report.h"
 
-#include <sys/stat.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
@@ -40,14 +39,6 @@ std::string render(const Flags& flags, const std::filesystem::path& trace,
                      &report.timeline);
 }
 
-// A report is for sending on, so unlike a trace it follows the umask.
-void share(const std::filesystem::path& path) {
-  constexpr mode_t kReadAndWrite = 0666;
-  const mode_t mask = umask(0);
-  umask(mask);
-  std::filesystem::permissions(path, static_cast<std::filesystem::perms>(kReadAndWrite & ~mask));
-}
-
 int run(const Flags& flags) {
   return_freed_memory();
   // In `report --html T.lag`, what follows the flag is the trace.
@@ -65,7 +56,6 @@ int run(const Flags& flags) {
   } else {
     format::NewFile file(out);
     file.append(text);
-    share(file.draft_path());
     file.finish();
     fmt::print(stderr, "Wrote {}.\n", printable(out));
   }

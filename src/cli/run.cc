@@ -6,7 +6,9 @@
 
 #include "cli/command.h"
 #include "cli/recording_flags.h"
+#include "format/description.h"
 #include "launch/application.h"
+#include "launch/live_runs.h"
 #include "launch/process/console.h"
 #include "launch/site/assignments.h"
 #include "model/error.h"
@@ -30,6 +32,8 @@ struct Flags {
   bool kokkos = false;
   bool no_torch = false;
   uint32_t sum_steps = 0;
+  std::vector<std::string> tags;
+  bool stores_command = false;
   std::string host_launcher;
   launch::TracerOptions tracer;
 };
@@ -148,9 +152,18 @@ launch::Arguments words_after_dashes(const std::string& program) {
   return {dashes + 1, words.end()};
 }
 
-launch::TracerOptions tracer_for(const Flags& flags) {
+format::Description description_for(const Flags& flags, const launch::Arguments& command) {
+  format::Description description;
+  description.set_job(launch::own_job_number());
+  for (const std::string& tag : flags.tags) description.add_tags(tag);
+  if (flags.stores_command) description.set_command(launch::shell_line(command));
+  return description;
+}
+
+launch::TracerOptions tracer_for(const Flags& flags, const std::string& description) {
   launch::TracerOptions tracer = flags.tracer;
   tracer.recording = flags.recording.options();
+  tracer.recording.settings.description = description;
   // The user counts the program's steps, and the budget those of the trace.
   const uint64_t summed = std::max<int64_t>(
       flags.sum_steps != 0 ? flags.sum_steps
@@ -171,9 +184,13 @@ launch::TracerOptions tracer_for(const Flags& flags) {
 }
 
 int perform(const Flags& flags) {
-  return launch::run_application({.command = words_after_dashes(flags.command->results().front()),
+  const launch::Arguments command = words_after_dashes(flags.command->results().front());
+  // Tags that are too long are refused like any bad flag, so that no batch job runs untraced.
+  const std::string description =
+      format::to_word(description_for(flags, command), flags.recording.budget_bytes());
+  return launch::run_application({.command = command,
                                   .instrument = std::bind_front(variables_for, flags),
-                                  .tracer = std::bind_front(tracer_for, flags),
+                                  .tracer = std::bind_front(tracer_for, flags, description),
                                   .witness_program = own_file("laggard/signal-witness"),
                                   .has_host_launcher = !flags.host_launcher.empty()});
 }
@@ -199,6 +216,11 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--sum-steps", 1, 1'000'000'000, flags.sum_steps,
              "Record this many short steps as one")
       ->type_name("K");
+  add_value(app, "--tag", "TEXT", flags.tags,
+            "Keep this text in the trace, such as mesh=fine; may be repeated")
+      ->allow_extra_args(false);
+  app.add_flag("--store-command", flags.stores_command,
+               "Keep the command line in the trace, for all who get the trace to see");
   add_value(app, "--on-alert", "COMMAND", flags.tracer.on_alert,
             "Run this in sh for each hang, slowdown and recovery, with a line of JSON as its input")
       ->group("Alerts");

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <random>
 #include <utility>
 
 #include "model/text.h"
@@ -42,12 +43,18 @@ bool give_name(const std::filesystem::path& draft, const std::filesystem::path& 
   fail(path, cause);
 }
 
-NewFile::NewFile(std::filesystem::path path)
-    : path_(std::move(path)), draft_path_(path_.parent_path() / "laggard-draft-XXXXXX") {
+std::filesystem::path draft_name_in(const std::filesystem::path& folder) {
+  std::random_device random;
+  return folder / fmt::format("laggard-draft-{:08x}{:08x}", random(), random());
+}
+
+NewFile::NewFile(std::filesystem::path path, Access access)
+    : path_(std::move(path)), draft_path_(draft_name_in(path_.parent_path())) {
   struct stat facts {};
   if (lstat(path_.c_str(), &facts) == 0) fail(path_, EEXIST);
   if (errno != ENOENT) fail(path_, errno);
-  const int descriptor = mkostemp(draft_path_.data(), O_CLOEXEC);
+  const int descriptor = open(draft_path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
+                              access == Access::kPrivate ? 0600 : 0666);
   if (descriptor < 0) fail(path_, errno);
   draft_.emplace(descriptor, path_);
   if (removes_drafts) std::snprintf(latest_draft.data(), PATH_MAX, "%s", draft_path_.c_str());

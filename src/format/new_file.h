@@ -1,5 +1,5 @@
-// A file that appears whole or not at all, that only its owner can read, and that never replaces
-// another. One thread at a time, except for write_at().
+// A file that appears whole or not at all, and that never replaces another. One thread at a time,
+// except for write_at().
 #pragma once
 
 #include <cstdint>
@@ -16,11 +16,17 @@ namespace laggard::format {
 // if that name is taken, and throws Error on any other failure.
 bool give_name(const std::filesystem::path& draft, const std::filesystem::path& path);
 
+// A name in that folder that no file has.
+std::filesystem::path draft_name_in(const std::filesystem::path& folder);
+
 // Every method throws an Error that names the file and the cause.
 class NewFile {
  public:
+  // Who may use the file: whomever the umask lets, or only its owner.
+  enum class Access : uint8_t { kByUmask, kPrivate };
+
   // Refuses at once if `path` exists.
-  explicit NewFile(std::filesystem::path path);
+  explicit NewFile(std::filesystem::path path, Access access = Access::kByUmask);
   // Removes the draft.
   ~NewFile();
 

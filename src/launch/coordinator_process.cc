@@ -54,6 +54,7 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   first.set_secret_file(prepared.cluster.secret_file);
   first.set_spare_folder(spare_folder_for(options.host.rings));
   first.set_temporary_folder(recording.work_folder.empty());
+  first.set_trace_mode(DEFFILEMODE & ~options.file_mask);
   tree::RunSettings settings = recording.settings;
   // Asking may be slow, so it waits until the application has started.
   const auto left = recording.has_expected_length ? std::nullopt : job_time_left();

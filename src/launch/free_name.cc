@@ -1,10 +1,8 @@
 #include "launch/free_name.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <random>
 
 #include "format/new_file.h"
 #include "model/error.h"
@@ -23,10 +21,7 @@ bool is_taken(const fs::path& path) {
 
 fs::path first_free(const fs::path& wanted) { return take_name(wanted, std::not_fn(is_taken)); }
 
-fs::path private_name(const fs::path& wanted) {
-  std::random_device random;
-  return wanted.parent_path() / fmt::format("laggard-draft-{:08x}{:08x}", random(), random());
-}
+fs::path private_name(const fs::path& wanted) { return format::draft_name_in(wanted.parent_path()); }
 
 fs::path write_under_free_name(const fs::path& wanted, const PathTest& is_own,
                                const std::function<void(const fs::path&)>& write) {

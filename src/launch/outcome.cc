@@ -137,7 +137,7 @@ class TraceWriter {
     fs::create_directories(launch_.folder());
     write_under_free_name(WorkFolder{launch_.folder()}.second_copy(),
                           std::bind_front(&TraceWriter::is_own, this), [&](const fs::path& path) {
-                            format::NewFile copy(path);
+                            format::NewFile copy(path, format::NewFile::Access::kPrivate);
                             for (uint64_t at = 0; at < from.size(); at += kBytesAtATime)
                               copy.append(from.read(at, kBytesAtATime));
                             copy.finish_durably();
@@ -181,11 +181,17 @@ class TraceWriter {
   fs::path write_file(const fs::path& wanted, const std::function<void(const fs::path&)>& write) {
     constexpr int kMostTries = 3;
     const fs::path folder = fs::absolute(wanted).parent_path();
+    // This process has a umask of its own, and may be on another host than the user's command.
+    const auto write_for_user = [&](const fs::path& draft) {
+      write(draft);
+      std::error_code has_no_modes;
+      fs::permissions(draft, fs::perms(launch_.trace_mode()) | fs::perms::owner_read, has_no_modes);
+    };
     for (int tries = 1;; ++tries) {
       std::error_code shown_by_the_write;
       fs::create_directories(folder, shown_by_the_write);
       try {
-        return write_in_folder(wanted, write);
+        return write_in_folder(wanted, write_for_user);
       } catch (const std::exception& error) {
         if (tries == kMostTries || !boost::contains(error.what(), std::strerror(ENOENT))) throw;
       }

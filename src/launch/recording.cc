@@ -192,7 +192,7 @@ void restore_secret(const Prepared& prepared) {
   const fs::path& path = prepared.cluster.secret_file;
   if (path.parent_path() != prepared.folder.path || fs::exists(path)) return;
   mkdir(prepared.folder.path.c_str(), S_IRWXU);  // The folder around it is the user's to make.
-  format::NewFile file(path);
+  format::NewFile file(path, format::NewFile::Access::kPrivate);
   file.append(prepared.secret + '\n');
   file.finish();
 }

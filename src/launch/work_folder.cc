@@ -31,6 +31,7 @@ Arguments flags_of(const tree::RunSettings& settings) {
   if (settings.tile_ranks != 0)
     words.push_back(fmt::format("--tile-ranks={}", settings.tile_ranks));
   if (settings.fan_in != 0) words.push_back(fmt::format("--fan-in={}", settings.fan_in));
+  if (!settings.description.empty()) words.push_back("--description=" + settings.description);
   return words;
 }
 

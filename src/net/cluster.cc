@@ -134,7 +134,7 @@ void replace_file(const fs::path& path, const std::string& text) {
 void create_secret_file(const fs::path& path) {
   std::array<unsigned char, 32> bytes;
   if (RAND_bytes(bytes.data(), bytes.size()) != 1) throw Error("no source of random numbers");
-  format::NewFile file(path);
+  format::NewFile file(path, format::NewFile::Access::kPrivate);
   file.append(fmt::format("{:02x}\n", fmt::join(bytes, "")));
   file.finish_durably();
 }

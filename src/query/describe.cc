@@ -152,7 +152,22 @@ std::string cuts_text(const Trace& trace) {
   return fmt::format("{}", fmt::join(texts, ", "));
 }
 
+format::Description description_of(const Trace& trace) {
+  // The first block comes after the header, and perhaps after a few records without steps.
+  constexpr size_t kFirstRecords = 8;
+  const auto& heads = trace.heads();
+  for (size_t index = 0; index < heads.size(); ++index) {
+    format::Manifest manifest;
+    if ((index < kFirstRecords || index + 1 == heads.size()) &&
+        manifest.ParseFromString(heads[index]->manifest) && manifest.has_description())
+      return manifest.description();
+  }
+  return {};
+}
+
 Json describe_trace(const Trace& trace) {
+  const format::Description description = description_of(trace);
+  const auto or_null = [](const std::string& of) { return of.empty() ? Json() : Json(valid_utf8(of)); };
   const format::Header& header = trace.header();
   const StepCounts steps = count_steps(trace);
   const uint64_t unbalanced_calls = sum_of(
@@ -160,6 +175,9 @@ Json describe_trace(const Trace& trace) {
   const bool timed = trace.has_clock() && trace.block_count() > 0;
   return {
       {"run", valid_utf8(header.run())},
+      {"job", or_null(description.job())},
+      {"tags", mapped(description.tags(), valid_utf8)},
+      {"command", or_null(description.command())},
       {"state", trace.state()},
       {"ranks", trace.ranks()},
       {"hosts", trace.hosts().names.size()},

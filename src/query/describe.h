@@ -38,6 +38,9 @@ std::string_view cut_name(Cut cut);
 // each in turn with its steps.
 std::string cuts_text(const Trace& trace);
 
+// Empty if the trace has none.
+format::Description description_of(const Trace& trace);
+
 nlohmann::ordered_json describe_trace(const Trace& trace);
 nlohmann::ordered_json describe_window(const Trace& trace, const Window& window);
 

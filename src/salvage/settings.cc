@@ -31,6 +31,7 @@ tree::RunSettings settings_of(std::span<const std::string> flags) {
     if (name == "--fan-in") read_within(2, kMaxRanks, settings.fan_in);
     if (name == "--no-clock") words >> std::boolalpha >> settings.no_clock;
     if (name == "--no-hosts") words >> std::boolalpha >> settings.no_hosts;
+    if (name == "--description") words >> settings.description;
   }
   return settings;
 }

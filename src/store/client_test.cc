@@ -119,14 +119,17 @@ TEST_F(Stores, ReadersGetHeadsAndPartsOfBodiesFromManyThreads) {
   EXPECT_THROW(log->read_body(0, kBytes, 1, 0), Error);
 }
 
-TEST_F(Stores, TraceFileIsPrivateAndNeverReplacesAnother) {
+TEST_F(Stores, TraceFileFollowsTheUmaskAndNeverReplacesAnother) {
   append(50);
   const fs::path path = stores_.folder() / "tide.lag";
+  const mode_t mask = umask(S_IWGRP | S_IRWXO);
   save_trace_file(stores_.cluster(), "tide", path);
+  umask(mask);
+  EXPECT_EQ(fs::status(path).permissions(), static_cast<fs::perms>(0640));
   append(1);
   EXPECT_THROW(save_trace_file(stores_.cluster(), "tide", path), Error);
   EXPECT_EQ(extend({}, contents(path)).records(), 50U);
-  for (const fs::path& file : {path, log_of(0), stores_.data(0), stores_.data(0) / "roster"}) {
+  for (const fs::path& file : {log_of(0), stores_.data(0), stores_.data(0) / "roster"}) {
     EXPECT_EQ(fs::status(file).permissions() & ~fs::perms::owner_all, fs::perms::none) << file;
   }
 }

@@ -52,7 +52,7 @@ bool is_on_own_disk(const fs::path& folder) {
 void keep_out_other_hosts(const fs::path& host_file) {
   const std::string own = boost::asio::ip::host_name();
   if (!format::has_appeared(host_file)) {
-    format::NewFile file(host_file);
+    format::NewFile file(host_file, format::NewFile::Access::kPrivate);
     file.append(own);
     return file.finish_durably();
   }

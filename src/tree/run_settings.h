@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "model/block_shape.h"
 
@@ -19,6 +20,7 @@ struct RunSettings {
   // For values that were measured elsewhere: nothing says when, or where.
   bool no_clock = false;
   bool no_hosts = false;
+  std::string description{};  // As a word of format/description.h.
 
   uint32_t block_steps = 64;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.

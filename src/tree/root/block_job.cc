@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "format/description.h"
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
@@ -124,6 +125,7 @@ void BlockJob::start_manifest() {
   for (const Whereabouts& some : order_.whereabouts)
     *block.add_whereabouts() = format::to_message(some);
   format::copy_header_if_due(header_, manifest_);
+  format::describe_if_due(order_.description, header_, manifest_);
 }
 
 wire::Task BlockJob::task() const {

@@ -45,6 +45,7 @@ struct BlockOrder {
   bool only_whole = false;  // It ends before its first gap, whose time another schedule may save.
   bool has_counts = true;   // Or else the budget has room only for the times.
   SilenceOrder silence{};
+  std::string description{};  // The run's, as a word of format/description.h.
 };
 
 class BlockJob {

@@ -484,6 +484,7 @@ void Root::start_block(BlockOrder order) {
 void Root::start_job(BlockOrder order) {
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
+  order.description = settings_.description;
   order.silence.schedule = clock_.schedule();
   order.silence.recorded = clock_.progress().recorded();
   order.silence.usual_step_ns = clock_.progress().pace().most().usual_step_ns();

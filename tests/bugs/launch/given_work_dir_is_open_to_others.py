@@ -14,7 +14,8 @@ def scenario(site):
         site.must("mkdir -m 755 work")
     site.must("umask 0; $L run --out t.lag --work-dir work -- sh -c './stepper 5 10; ./stepper 5 10; touch own'")
     found = site.sh(f"{OTHER} find work/* own t*.lag '(' -readable -o -writable ')' -print 2>/dev/null")[1].split()
-    return found == ["own"], f"expected only the command's own file to be open to another user; came {found}"
+    return (found == ["own", "t.lag", "t.launch2.lag"],
+            f"expected only the command's own file and the traces to be open to another user; came {found}")
 
 
 main(scenario)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`export --out NAME` hands the values to another user, who has made a pipe of that name in a shared folder.
 
-Promises: an export is readable only by its owner (X2), and a name that exists is refused (P4).
+Promises: an export is readable only as the umask allows (X2), and a name that exists is refused (P4).
 Trigger: a second user id makes the pipe in this script's own sticky folder. With CONTROL=1 it makes a plain file,
     which is refused. It needs fs.protected_fifos at the kernel's default of 0, or a group's folder that is not sticky.
 Cause: goes_to_stdout() in src/cli/export.cc opens any pipe, whoever owns it, and then prints nothing.
