@@ -157,6 +157,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [quick-answers](quick-answers.md): What the report spends its time on, and the sides of a stall in wide windows.
 - [facts-in-readers](facts-in-readers.md): Tables, stalls, slowdowns and the viewer measure what they state, and say what they leave out.
 - [diff-by-total](diff-by-total.md): Runs are compared by their total time.
+- [diff-against-spread](diff-against-spread.md): Several runs a side are judged by their spread, without one that was disturbed.
+- [campaigns](campaigns.md): Each job of a chain is explained alone, and the findings are matched.
 - [viewer-pictures](viewer-pictures.md): Pictures of a trace that cannot be decoded in time.
 - [viewer-figures](viewer-figures.md): No figure outlives its view.
 - [viewer-one-judge](viewer-one-judge.md): Stalls, orders and who is present come from the parts that know them.

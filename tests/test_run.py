@@ -598,3 +598,31 @@ def test_a_host_that_is_sent_away_without_a_coordinator_leaves_word_for_later_la
     wait_until((tmp_path / "done").exists)
     shutil.rmtree((tmp_path / "done").read_text().strip())
     assert "the tracer has ended on this host" in (tmp_path / "second").read_text()
+
+
+@pytest.mark.parametrize("mask, mode", [(0o027, 0o640), (0o002, 0o664), (0o077, 0o600)])
+def test_traces_and_exports_follow_the_umask_and_secrets_do_not(laggard, tmp_path, mask, mode):
+    laggard("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", steppers(laggard, 5, 1), umask=mask)
+    laggard("export", "t.lag", "--out", "t.csv", umask=mask)
+    laggard("replay", "t.csv", "--out", "again.lag", umask=mask)
+    laggard("new-cluster", "cluster.json", "--stores", "a:1,b:1,c:1", umask=mask)
+    modes = {name: (tmp_path / name).stat().st_mode & 0o777 for name in ("t.lag", "t.csv", "again.lag")}
+    assert modes == dict.fromkeys(modes, mode)
+    secrets = list(tmp_path.rglob("*secret"))
+    assert secrets and {secret.stat().st_mode & 0o777 for secret in secrets} == {0o600}
+
+
+def test_a_trace_has_its_job_and_tags_and_its_command_only_on_request(laggard, tmp_path):
+    command = ["env", "TOKEN=open sesame", "sh", "-c", steppers(laggard, 5, 1)]
+    tags = ["mesh=fine", "note=a, b=ü"]
+    laggard("run", "--out", "t.lag", "--tag", tags[0], "--tag", tags[1], "--", *command,
+            env={**os.environ, "LSB_JOBID": "4711"})
+    [info] = laggard.json("info", "t.lag")
+    assert (info["job"], info["tags"], info["command"]) == ("4711", tags, None)
+    assert b"sesame" not in (tmp_path / "t.lag").read_bytes()
+    assert {"Job 4711", "Tag mesh=fine"} <= {" ".join(of.split()) for of in laggard("info", "t.lag").stdout.split("\n")}
+    laggard("run", "--out", "u.lag", "--store-command", "--", *command)
+    [info] = laggard.json("info", "u.lag")
+    assert (info["job"], info["tags"]) == (None, []) and "open sesame" in info["command"]
+    assert "too long" in laggard("run", "--tag", "x" * 3000, "--", "touch", "ran", status=1).stderr
+    assert not (tmp_path / "ran").exists()

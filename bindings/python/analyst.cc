@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "analysis/campaign/campaign.h"
 #include "analysis/report/report.h"
 #include "records.h"
 
@@ -43,7 +44,16 @@ std::string report(const Trace& trace, const Selection& selection) {
   return to_json(report).dump();
 }
 
+std::string campaign(std::span<const Subject> subjects) {
+  const analysis::Campaign campaign(subjects);
+  for (const analysis::Job& job : campaign.jobs) {
+    if (!job.unreadable.empty()) throw Error("job {}: {}", job.number, job.unreadable[0].complaint);
+  }
+  return to_json(campaign).dump();
+}
+
 std::string answer(std::string_view question, std::span<const Subject> subjects) {
+  if (question == "campaign") return campaign(subjects);
   return (question == "report" ? report : stragglers)(subjects[0].trace, subjects[0].selection);
 }
 

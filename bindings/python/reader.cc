@@ -10,6 +10,7 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "query/analyst.h"
+#include "query/campaign.h"
 #include "query/counts.h"
 #include "query/describe.h"
 #include "query/lists.h"
@@ -389,6 +390,22 @@ const Answer* laggard_reader_analyse(const Trace* trace, const char* program, co
   return answer([&] {
     const Subject subject = {*trace, selection_of(*trace, *given)};
     return ask_analyst(program, {program}, question, {&subject, 1});
+  });
+}
+
+// A campaign's report, or without a `program` each job's first selected step and their number.
+const Answer* laggard_reader_campaign(const Trace* const* handles, const char* const* names,
+                                      size_t count, const char* steps, const char* program) {
+  return answer([&] {
+    std::vector<Trace> traces;
+    for (const Trace* trace : std::span(handles, count)) traces.push_back(*trace);
+    const std::vector<Subject> jobs =
+        select_in_campaign(traces, std::vector<std::string>(names, names + count), {steps, "", {}});
+    if (program != nullptr) return ask_analyst(program, {program}, "campaign", jobs);
+    nlohmann::json ranges;
+    for (const Subject& job : jobs)
+      ranges.push_back({job.selection.steps.first, job.selection.steps.count});
+    return ranges.dump();
   });
 }
 

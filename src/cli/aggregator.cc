@@ -59,7 +59,7 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
   app.add_option("--ranks-beside", flags.ranks_beside)->delimiter(',')->group("");  // From `run`.
   app.add_option("--heard-rows", flags.heard_rows)->group("");                      // Likewise.
-  app.add_option("--description", flags.settings.description)->group("");  // Likewise.
+  app.add_option("--description", flags.settings.description)->group("");           // Likewise.
   flags.cluster.add_to(app);
   add_run_flags(app, flags.settings);
   app.footer(

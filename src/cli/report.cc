@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "analysis/campaign/campaign.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "cli/output.h"
@@ -23,20 +24,46 @@ struct Flags {
   std::string out;
   size_t top = 0;
   size_t search_steps = 0;
+  bool slow_hosts = false;
+
+  // As the flags say, or else as the file's name ends.
+  bool wants_html() const { return !json && (html->count() > 0 || out.ends_with(".html")); }
+  bool wants_json() const { return json || (!wants_html() && out.ends_with(".json")); }
+  size_t rows() const { return top != 0 ? top : wants_html() ? kPageRows : kScreenRows; }
 };
 
-std::string render(const Flags& flags, const std::filesystem::path& trace,
-                   const analysis::Report& report) {
-  // As the flags say, or else as the file's name ends.
-  const bool html = flags.html->count() > 0 || flags.out.ends_with(".html");
-  if (flags.json || (!html && flags.out.ends_with(".json"))) return to_json(report).dump() + "\n";
-  const size_t rows = flags.top != 0 ? flags.top : html ? kPageRows : kScreenRows;
-  // A page is for sending on, so it does not tell where the file lay.
-  const analysis::Document document =
-      to_document(report, (html ? trace.filename() : trace).string(), rows);
-  if (html) return to_html(document, report);
+struct Answer {
+  std::string text;
+  std::vector<std::pair<const query::Trace*, std::vector<analysis::Unreadable>>> unreadable;
+};
+
+std::string render(const Flags& flags, const std::string& name, const analysis::Report& report) {
+  if (flags.wants_json()) return to_json(report).dump() + "\n";
+  const analysis::Document document = to_document(report, name, flags.rows());
+  if (flags.wants_html()) return to_html(document, report);
   return to_terminal(flags.top != 0 ? document : fit_to_screen(document, report.timeline),
                      &report.timeline);
+}
+
+std::string render(const Flags& flags, const analysis::Campaign& campaign) {
+  if (flags.slow_hosts) return fmt::format("{}\n", fmt::join(campaign.excluded(), ","));
+  if (flags.wants_json()) return to_json(campaign).dump() + "\n";
+  const analysis::Document document = to_document(campaign, flags.rows());
+  return flags.wants_html() ? to_html(document, campaign) : to_terminal(document, nullptr);
+}
+
+Answer answer(const Flags& flags, std::span<const query::Subject> jobs) {
+  if (jobs.size() == 1 && !flags.slow_hosts) {
+    const analysis::Report report(
+        jobs[0].trace, jobs[0].selection,
+        flags.search_steps == 0 ? analysis::Effort()
+                                : analysis::Effort::for_steps(jobs[0].trace, flags.search_steps));
+    return {render(flags, jobs[0].name, report), {{&report.trace, report.series.unreadable}}};
+  }
+  const analysis::Campaign campaign(jobs);
+  return {render(flags, campaign), mapped(campaign.jobs, [](const analysis::Job& of) {
+            return std::pair(&of.subject->trace, of.unreadable);
+          })};
 }
 
 int run(const Flags& flags) {
@@ -45,12 +72,13 @@ int run(const Flags& flags) {
   const bool page_is_trace = !flags.trace.named() && flags.page.ends_with(".lag");
   const std::string name = page_is_trace ? flags.page : flags.trace.name();
   const std::string& out = page_is_trace || flags.page.empty() ? flags.out : flags.page;
-  const query::Trace trace = flags.trace.open(name);
-  const analysis::Report report(trace, flags.trace.selection(trace),
-                                flags.search_steps == 0
-                                    ? analysis::Effort()
-                                    : analysis::Effort::for_steps(trace, flags.search_steps));
-  const std::string text = render(flags, name, report);
+  std::vector<query::Trace> traces;
+  std::vector<query::Subject> jobs = flags.trace.open_jobs(name, traces);
+  // A page is for sending on, so it does not tell where the files lay.
+  if (flags.wants_html()) {
+    for (query::Subject& job : jobs) job.name = std::filesystem::path(job.name).filename();
+  }
+  const auto [text, unreadable] = answer(flags, jobs);
   if (out.empty() || out == "-") {
     write_stdout(text);
   } else {
@@ -59,11 +87,15 @@ int run(const Flags& flags) {
     file.finish();
     fmt::print(stderr, "Wrote {}.\n", printable(out));
   }
-  return analysis::complain_of_damage(trace, report.series.unreadable) ? 1 : 0;
+  bool is_damaged = false;
+  for (const auto& [trace, parts] : unreadable)
+    is_damaged |= analysis::complain_of_damage(*trace, parts);
+  return is_damaged ? 1 : 0;
 }
 
 void define(CLI::App& app, Flags& flags) {
   flags.trace.add_to(app);
+  flags.trace.add_later_to(app);
   flags.trace.add_selection_to(app);
   app.add_flag("--json", flags.json, "Print one JSON object");
   flags.html =
@@ -77,11 +109,15 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--search-steps", analysis::kFewestPlanes, analysis::kFewValues,
              flags.search_steps,
              "Seek causes in at most this many steps; by default in as many as fit into 320 MB");
+  app.add_flag("--slow-hosts", flags.slow_hosts,
+               "Print only the hosts to avoid, as a list for sbatch's --exclude")
+      ->excludes("--json", "--html");
   app.footer(
       "--steps and --group narrow everything. --ranks and --regions narrow the tables only.\n\n"
       "Examples:\n"
       "  laggard report run.lag\n"
       "  laggard report run.lag --steps 20000- --top 10\n"
+      "  laggard report job1.lag job2.lag job3.lag\n"
       "  laggard report run.lag --html report.html");
 }
 

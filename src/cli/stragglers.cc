@@ -1,7 +1,6 @@
-#include "analysis/stalls/stragglers.h"
-
 #include <cmath>
 
+#include "analysis/campaign/episodes.h"
 #include "analysis/wording/figures.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
@@ -23,29 +22,29 @@ struct Flags {
   size_t top = 0;
 };
 
-void print_json(const query::Trace& trace, std::span<const analysis::Episode> episodes) {
+void print_json(const analysis::EpisodeList& episodes, size_t count) {
   constexpr size_t kBatch = 2048;
-  query::parallel_in_order((episodes.size() + kBatch - 1) / kBatch,
+  query::parallel_in_order((count + kBatch - 1) / kBatch,
                            [&](size_t batch) {
                              std::string text;
                              for (size_t i = batch * kBatch;
-                                  i < std::min((batch + 1) * kBatch, episodes.size()); ++i) {
-                               text += to_json_line(trace, episodes[i]);
+                                  i < std::min((batch + 1) * kBatch, count); ++i) {
+                               text += episodes.json_line(i);
                              }
                              return text;
                            },
                            [](size_t, const std::string& text) { write_stdout(text); });
 }
 
-void print_table(const query::Trace& trace, const analysis::Stragglers& found, const Flags& flags,
-                 const query::RankGrid& grid) {
-  const auto& episodes = flags.periodic ? found.periodic : found.episodes;
-  const analysis::Table table =
-      episode_table(trace, episodes, flags.top != 0 ? flags.top : kScreenRows, grid);
+void print_table(const analysis::EpisodeList& episodes, const Flags& flags) {
+  const analysis::Table table = episodes.table(flags.top != 0 ? flags.top : kScreenRows);
   const size_t rows = table.rows.size();
   std::string text = rows > 0 ? to_terminal(table) : "";
-  if (episodes.empty()) {
-    const bool is_limited = !describe_limits(found).empty() || !found.unreadable.empty();
+  if (episodes.size() == 0) {
+    const bool is_limited =
+        std::ranges::any_of(episodes.by_job(), [](const analysis::Stragglers& of) {
+          return !describe_limits(of).empty() || !of.unreadable.empty();
+        });
     text += fmt::format(
         "No {}{}.{}\n", flags.periodic ? "periodic work" : "stragglers",
         is_limited ? " found, but the search was limited" : "",
@@ -60,27 +59,33 @@ void print_table(const query::Trace& trace, const analysis::Stragglers& found, c
 
 int run(const Flags& flags) {
   return_freed_memory();
-  const query::Trace trace = flags.trace.open();
-  const query::Selection selection = flags.trace.selection(trace);
-  const analysis::Stragglers found = analysis::find_stragglers(
-      trace, selection, flags.thorough ? INFINITY : analysis::kUsualSearchValues);
+  std::vector<query::Trace> traces;
+  const std::vector<query::Subject> jobs = flags.trace.open_jobs(flags.trace.name(), traces);
+  const analysis::EpisodeList episodes(
+      jobs, flags.thorough ? INFINITY : analysis::kUsualSearchValues, flags.periodic);
   if (flags.json) {
-    const std::span episodes = flags.periodic ? found.periodic : found.episodes;
-    print_json(trace,
-               flags.top != 0 ? episodes.first(std::min(flags.top, episodes.size())) : episodes);
+    print_json(episodes, flags.top != 0 ? std::min(flags.top, episodes.size()) : episodes.size());
   } else {
-    print_table(trace, found, flags, selection.grid);
+    print_table(episodes, flags);
   }
-  std::vector<std::string> notes = describe_limits(found);
-  if (!flags.periodic && !found.periodic.empty()) notes.push_back(describe_periodic(found));
-  std::ranges::move(describe_gaps(trace, selection.steps, found.unreadable),
-                    std::back_inserter(notes));
-  for (const std::string& note : notes) fmt::print(flags.json ? stderr : stdout, "{}\n", note);
-  return complain_of_damage(trace, found.unreadable) ? 1 : 0;
+  bool is_damaged = false;
+  for (const size_t job : indexes(jobs.size())) {
+    if (jobs[job].selection.steps.count == 0) continue;
+    const analysis::Stragglers& found = episodes.by_job()[job];
+    std::vector<std::string> notes = describe_limits(found);
+    if (!flags.periodic && !found.periodic.empty()) notes.push_back(describe_periodic(found));
+    append(notes, describe_gaps(traces[job], jobs[job].selection.steps, found.unreadable));
+    const std::string whose = jobs.size() > 1 ? fmt::format("In job {}: ", job + 1) : "";
+    for (const std::string& note : notes)
+      fmt::print(flags.json ? stderr : stdout, "{}{}\n", whose, note);
+    is_damaged |= complain_of_damage(traces[job], found.unreadable);
+  }
+  return is_damaged ? 1 : 0;
 }
 
 void define(CLI::App& app, Flags& flags) {
   flags.trace.add_to(app);
+  flags.trace.add_later_to(app);
   flags.trace.add_selection_to(app);
   app.add_flag("--json", flags.json, "Print one JSON object a line, for every episode");
   app.add_flag("--periodic", flags.periodic,
@@ -96,6 +101,7 @@ void define(CLI::App& app, Flags& flags) {
       "work region than it usually does there. Regrids and periodic output do not count.\n\n"
       "Examples:\n"
       "  laggard stragglers run.lag\n"
+      "  laggard stragglers job1.lag job2.lag job3.lag\n"
       "  laggard stragglers run.lag --ranks 0-31 --json");
 }
 

@@ -4,6 +4,8 @@
 
 #include "format/file_log.h"
 #include "model/error.h"
+#include "model/sequences.h"
+#include "query/campaign.h"
 #include "query/origins.h"
 #include "store/client.h"
 
@@ -14,9 +16,14 @@ void TraceFlags::add_to(CLI::App& app) {
   cluster_.add_to(app);
 }
 
+void TraceFlags::add_later_to(CLI::App& app) {
+  app.add_option("LATER", later_, "The traces of later jobs, to read with it as one campaign");
+}
+
 void TraceFlags::add_selection_to(CLI::App& app) {
   add_value(app, "--steps", "RANGE", selection_.steps,
-            "Only these steps or times: 7, 100-199, 100-, 90s-2min or 1:30-2:00");
+            "Only these steps or times: 7, 100-199, 100-, 90s-2min, 1:30-2:00, last:10min, or by "
+            "the program's own numbers label:43200-43300");
   add_value(app, "--ranks", "LIST", selection_.ranks,
             "Only these ranks: 0-31,64, or with --grid 3-5x10-12");
   add_value(app, "--grid", "SHAPE", selection_.grid,
@@ -51,6 +58,15 @@ query::Trace TraceFlags::open(std::shared_ptr<format::LogSource> source) const {
   if (const std::string odd = query::odd_ranks_text(trace.origins()); !odd.empty())
     fmt::print(stderr, "laggard: {}\n", odd);
   return trace;
+}
+
+std::vector<query::Subject> TraceFlags::open_jobs(const std::string& first,
+                                                  std::vector<query::Trace>& traces) const {
+  std::vector names = {first};
+  append(names, later_);
+  for (const std::string& name : names) traces.push_back(open(name));
+  if (later_.empty()) return {{traces[0], selection(traces[0]), first}};
+  return query::select_in_campaign(traces, names, selection_);
 }
 
 query::Selection TraceFlags::selection(const query::Trace& trace, bool follows) const {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/cluster_flags.h"
+#include "query/analyst.h"
 #include "query/selection.h"
 #include "query/trace.h"
 
@@ -15,6 +16,8 @@ class TraceFlags {
   // Adds TRACE, which is a .lag file or with the cluster's flags a run's name, and those flags.
   // For a second trace, add an argument and pass it to open(name).
   void add_to(CLI::App& app);
+  // Adds the traces that may follow TRACE, to be read with it as one campaign.
+  void add_later_to(CLI::App& app);
   // Adds --steps, --ranks, --grid, --group and --regions.
   void add_selection_to(CLI::App& app);
 
@@ -26,6 +29,10 @@ class TraceFlags {
   query::Trace open(const std::string& name) const { return open(source(name)); }
   query::Trace open(std::shared_ptr<format::LogSource> source) const;
   std::shared_ptr<format::LogSource> source(const std::string& name) const;
+
+  // `first` and the later traces, each with its part of the selection. They lie in `traces`.
+  std::vector<query::Subject> open_jobs(const std::string& first,
+                                        std::vector<query::Trace>& traces) const;
 
   // TRACE, or without it the run that the cluster's flags name.
   std::string name() const;
@@ -44,6 +51,7 @@ class TraceFlags {
 
  private:
   std::string name_;
+  std::vector<std::string> later_;
   ClusterFlags cluster_;
   query::SelectionText selection_;
 };

@@ -11,10 +11,12 @@
 #include "cli/freed_memory.h"
 #include "cli/trace_flags.h"
 #include "launch/process/shell_words.h"
+#include "model/sequences.h"
 #include "store/client.h"
 #include "tree/census/whereabouts.h"
 #include "tree/control.h"
 #include "view/api.h"
+#include "view/campaign.h"
 #include "view/kept_log.h"
 #include "view/pair.h"
 #include "view/server.h"
@@ -24,7 +26,8 @@ namespace {
 
 struct Flags {
   TraceFlags trace;
-  std::string other;
+  std::vector<std::string> others;
+  bool campaign = false;
   uint16_t port = 0;
 };
 
@@ -72,14 +75,16 @@ std::string advise(const net::Cluster& cluster, const std::string& name, bool st
                      launch::shell_line(words));
 }
 
-view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs) {
+std::unique_ptr<view::Api> open_run(const TraceFlags& flags, const std::string& name, size_t runs) {
   const std::string title = std::filesystem::path(name).filename();
-  if (!flags.live(name)) return {title, flags.open(name), {}, runs};
+  if (!flags.live(name))
+    return std::make_unique<view::Api>(title, flags.open(name), std::nullopt, runs);
   const net::Cluster cluster = flags.cluster().cluster();
-  return {title, flags.open(std::make_shared<view::KeptLog>(flags.source(name))),
-          view::Live{std::bind_front(take_pulse, cluster, name, tree::RootContact(cluster)),
-                     std::bind_front(advise, cluster, name)},
-          runs};
+  return std::make_unique<view::Api>(
+      title, flags.open(std::make_shared<view::KeptLog>(flags.source(name))),
+      view::Live{std::bind_front(take_pulse, cluster, name, tree::RootContact(cluster)),
+                 std::bind_front(advise, cluster, name)},
+      runs);
 }
 
 [[noreturn]] void serve(uint16_t port, view::Handler handler, const std::vector<view::Api*>& runs) {
@@ -101,25 +106,38 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
 
 int run(const Flags& flags) {
   return_freed_memory();
-  view::Api first = open_run(flags.trace, flags.trace.name(), flags.other.empty() ? 1 : 2);
-  if (flags.other.empty()) {
-    serve(flags.port, [&](const view::Request& asked) { return first.answer(asked); }, {&first});
+  std::vector names = {flags.trace.name()};
+  append(names, flags.others);
+  const auto opened = mapped(
+      names, [&](const std::string& name) { return open_run(flags.trace, name, names.size()); });
+  const auto runs = mapped(opened, [](const auto& of) { return of.get(); });
+  if (flags.campaign || runs.size() > 2) {
+    view::Campaign campaign(runs);
+    serve(
+        flags.port, [&](const view::Request& asked) { return campaign.answer(asked); }, runs);
   }
-  view::Api second = open_run(flags.trace, flags.other, 2);
-  view::Pair pair(first, second);
-  serve(flags.port, [&](const view::Request& asked) { return pair.answer(asked); },
-        {&first, &second});
+  if (runs.size() == 1)
+    serve(
+        flags.port, [&](const view::Request& asked) { return runs[0]->answer(asked); }, runs);
+  view::Pair pair(*runs[0], *runs[1]);
+  serve(
+      flags.port, [&](const view::Request& asked) { return pair.answer(asked); }, runs);
 }
 
 void define(CLI::App& app, Flags& flags) {
   flags.trace.add_to(app);
-  app.add_option("OTHER", flags.other, "A trace to set beside it, as `laggard diff` compares them");
+  app.add_option(
+      "OTHER", flags.others,
+      "A trace to set beside it, as `laggard diff` compares them, or a campaign's later jobs");
+  app.add_flag("--campaign", flags.campaign,
+               "Read two traces as one campaign, as three or more always are");
   add_number(app, "--port", 0, UINT16_MAX, flags.port,
              "The port on 127.0.0.1 (default: any free one)");
   app.footer(
       "Examples:\n"
       "  laggard view run.lag\n"
       "  laggard view before.lag after.lag\n"
+      "  laggard view job1.lag job2.lag job3.lag\n"
       "  laggard view run.lag --port 8080   # after ssh -L 8080:127.0.0.1:8080 login-node");
 }
 

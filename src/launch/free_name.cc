@@ -21,7 +21,9 @@ bool is_taken(const fs::path& path) {
 
 fs::path first_free(const fs::path& wanted) { return take_name(wanted, std::not_fn(is_taken)); }
 
-fs::path private_name(const fs::path& wanted) { return format::draft_name_in(wanted.parent_path()); }
+fs::path private_name(const fs::path& wanted) {
+  return format::draft_name_in(wanted.parent_path());
+}
 
 fs::path write_under_free_name(const fs::path& wanted, const PathTest& is_own,
                                const std::function<void(const fs::path&)>& write) {

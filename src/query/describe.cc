@@ -167,7 +167,9 @@ format::Description description_of(const Trace& trace) {
 
 Json describe_trace(const Trace& trace) {
   const format::Description description = description_of(trace);
-  const auto or_null = [](const std::string& of) { return of.empty() ? Json() : Json(valid_utf8(of)); };
+  const auto or_null = [](const std::string& of) {
+    return of.empty() ? Json() : Json(valid_utf8(of));
+  };
   const format::Header& header = trace.header();
   const StepCounts steps = count_steps(trace);
   const uint64_t unbalanced_calls = sum_of(

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
-#include <map>
-#include <regex>
 
 #include "model/error.h"
 #include "model/region_numbers.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/named_steps.h"
 
 namespace laggard::query {
 namespace {
@@ -39,50 +37,6 @@ std::optional<Range<uint64_t>> parse_range(std::string_view text, uint64_t end) 
   }
   if (!first || !last || *first > *last || *last >= end || end == 0) return std::nullopt;
   return Range<uint64_t>{*first, *last - *first + 1};
-}
-
-// In nanoseconds: "1.5h", or "1:30:00" as the commands show it. A bare number is in `unit`.
-std::optional<double> parse_time(const std::string& text, std::string& unit) {
-  static const std::regex form(
-      R"((?:(?:(\d{1,9}):)?(\d{1,9}):)?(\d{1,9}(?:\.\d{1,9})?) ?([a-z]{0,3}))");
-  static const std::map<std::string, double> ns_of_unit = {
-      {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}};
-  std::smatch found;
-  if (!std::regex_match(text, found, form) || (found[2].matched && found.length(4) > 0))
-    return std::nullopt;
-  const auto part = [&](size_t i) { return found[i].matched ? std::stod(found[i]) : 0; };
-  if (found[2].matched) return 1e9 * (3600 * part(1) + 60 * part(2) + part(3));
-  if (found.length(4) > 0) unit = found[4];
-  return ns_of_unit.contains(unit) ? std::optional(part(3) * ns_of_unit.at(unit)) : std::nullopt;
-}
-
-// The steps that ran at some moment in a range of times.
-StepRange steps_during(const std::string& text, const Trace& trace, bool awaits) {
-  const std::vector<std::string> ends = split_at('-', text);
-  std::string unit;
-  const std::optional<double> last_ns =
-      ends.back().empty() ? INFINITY : parse_time(ends.back(), unit);
-  const std::optional<double> first_ns = parse_time(ends[0], unit);
-  if (ends.size() > 2 || !first_ns || !last_ns || *first_ns > *last_ns)
-    throw Error(
-        "'{}' is not a range of steps or times, such as 7, 100-199, 100-, 90s-2min or 1:30-2:00",
-        printable(text));
-  if (!trace.has_clock()) throw Error("this trace has no clock, so give steps and not times");
-  const auto steps_ended_by = [&](double ns) {
-    const auto all = indexes(trace.steps());
-    return *std::partition_point(all.begin(), all.end(), [&](uint64_t step) {
-      const std::optional<Range<int64_t>> when = trace.when({step, 1});
-      return when && static_cast<double>(when->end()) <= ns;
-    });
-  };
-  if (*first_ns >= static_cast<double>(trace.elapsed_ns())) {
-    if (awaits && !trace.ended()) return {trace.steps(), kEveryStep.end() - trace.steps()};
-    throw Error("there is no step at {}: the trace ends at {}", ends[0],
-                elapsed_text(trace.elapsed_ns()));
-  }
-  const uint64_t first = steps_ended_by(*first_ns);
-  if (*last_ns > static_cast<double>(trace.elapsed_ns())) return {first, kEveryStep.end() - first};
-  return {first, std::max(steps_ended_by(*last_ns - 1), first) + 1 - first};
 }
 
 std::vector<RankRange> parse_patch(const std::string& text, const RankGrid& grid) {
@@ -214,11 +168,7 @@ size_t parse_group(std::string_view text, const Trace& trace) {
 Selection select(const Trace& trace, const SelectionText& text) {
   Selection selection = Selection::all(trace);
   if (!text.grid.empty()) selection.grid = RankGrid::parse(text.grid, trace.ranks());
-  if (!text.steps.empty()) {
-    const bool times = text.steps.find_first_not_of("0123456789-") != std::string::npos;
-    selection.steps =
-        times ? steps_during(text.steps, trace, text.awaits_times) : parse_steps(text.steps);
-  }
+  selection.steps = steps_named(text.steps, {&trace, 1}, text.awaits_times);
   if (!text.ranks.empty()) {
     const bool patch = text.ranks.find('x') != std::string::npos;
     selection.ranks =
@@ -232,10 +182,6 @@ Selection select(const Trace& trace, const SelectionText& text) {
     }
   }
   if (!text.regions.empty()) selection.columns = parse_regions(text.regions, trace);
-  if (trace.ended() && selection.steps.first > 0 && selection.steps.first >= trace.steps()) {
-    throw Error("there is no step {}: the run has {} steps, numbered from 0", selection.steps.first,
-                trace.steps());
-  }
   return selection;
 }
 

@@ -47,6 +47,36 @@ TEST(Selection, TakesTimesForSteps) {
   EXPECT_THROW(select(trace_of({.has_clock = false}), {"10s", "", {}}), Error);
 }
 
+TEST(Selection, TakesTheLastStepsAndTheProgramsOwnNumbers) {
+  const Trace trace = trace_of();
+  const auto steps = [&](const std::string& text) {
+    return to_text(select(trace, {text, "", {}}).steps.within({0, 200}));
+  };
+  EXPECT_EQ(steps("last:1min"), "140-199");
+  EXPECT_EQ(steps("last:1.5s"), "198-199");
+  EXPECT_EQ(steps("last:10min"), "0-199");
+  EXPECT_EQ(steps("last:7"), "193-199");
+  EXPECT_EQ(steps("last:999"), "0-199");
+  EXPECT_EQ(steps("label:1043"), "43");
+  EXPECT_EQ(steps("label:1010-1039"), "10-39");
+  EXPECT_EQ(steps("label:1190-"), "190-199");
+  for (const std::string text :
+       {"last:", "last:0", "last:0s", "last:1-2", "last:x", "label:", "label:43", "label:5s"})
+    EXPECT_THROW(steps(text), Error) << text;
+}
+
+TEST(Selection, AwaitsLabelsThatALiveRunHasNotReached) {
+  const Trace live = TraceBuilder({.ranks = 2, .tile_ranks = 16})
+                         .add_steps({{"mesh"}}, Grid(10, 1, {0, 2}))
+                         .open();
+  const auto steps = [&](const std::string& text) {
+    return select(live, {text, "", {}, "", "", true}).steps;
+  };
+  EXPECT_EQ(to_text(steps("label:1002-1004")), "2-4");
+  EXPECT_EQ(to_text(steps("label:1005-1050").within({0, 99})), "5-98");
+  EXPECT_EQ(to_text(steps("label:1040-1050").within({0, 99})), "10-98");
+}
+
 TEST(Selection, TakesPatchesOfAGrid) {
   const Trace trace = trace_of();
   const auto ranks = [&](const std::string& text, const std::string& grid) {

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <type_traits>
 
+#include "analysis/campaign/campaign.h"
 #include "analysis/diff/comparison.h"
 #include "analysis/report/report.h"
 #include "model/sequences.h"
@@ -83,9 +84,34 @@ json describe_diff(const query::Subject& a, const query::Subject& b) {
           {"notes", to_document(comparison, 0).sections.back().lines}};
 }
 
+json describe_campaign(std::span<const query::Subject> subjects) {
+  const analysis::Campaign campaign(subjects);
+  const analysis::Document document = to_document(campaign, SIZE_MAX);
+  const auto section = [](const analysis::Section& of) {
+    return json{{"title", of.title},
+                {"lines", of.lines},
+                {"heads", of.table.heads},
+                {"sides", of.table.sides},
+                {"rows", of.table.rows}};
+  };
+  const auto place = [&](const analysis::Sighting& of) {
+    const StepRange steps = of.finding.steps;
+    return json{{"job", of.job + 1},
+                {"first_step", steps.first - campaign.jobs[of.job].first_step},
+                {"steps", steps.count}};
+  };
+  const auto finding = [&](const analysis::Recurrence& of) {
+    return json{{"text", describe(campaign, of)}, {"jobs", mapped(of.sightings, place)}};
+  };
+  return {{"title", document.title},
+          {"sections", mapped(document.sections, section)},
+          {"findings", mapped(campaign.causes, finding)}};
+}
+
 std::string answer(std::string_view question, std::span<const query::Subject> subjects) {
   const query::Subject& first = subjects[0];
   if (question == "diff") return describe_diff(first, subjects[1]).dump();
+  if (question == "campaign") return describe_campaign(subjects).dump();
   if (question == "search") return encoded_search(first);
   return json(to_json(analysis::Report(first.trace, first.selection))).dump();
 }
@@ -97,7 +123,7 @@ std::string ask(std::string_view question, std::span<const query::Subject> subje
 
 }  // namespace
 
-json analyse(std::string_view question, std::initializer_list<query::Subject> subjects) {
+json analyse(std::string_view question, const std::vector<query::Subject>& subjects) {
   return json::parse(ask(question, subjects));
 }
 

@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include <initializer_list>
 #include <vector>
 
 #include "analysis/stalls/spell.h"
@@ -15,8 +14,8 @@ namespace laggard::view {
 // The command of this program that calls serve_analysis().
 inline constexpr const char* kAnalystCommand = "analyst";
 
-// "report" takes one subject, and "diff" two.
-nlohmann::json analyse(std::string_view question, std::initializer_list<query::Subject> subjects);
+// "report" takes one subject, "diff" two and "campaign" any number.
+nlohmann::json analyse(std::string_view question, const std::vector<query::Subject>& subjects);
 
 // What the search for stragglers found.
 struct Search {

@@ -107,7 +107,7 @@ void describe_block(format::Block& block, StepRange span, const BlockOptions& op
 }  // namespace
 
 TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host, RunOptions options)
-    : ranks_per_host_(ranks_per_host) {
+    : ranks_per_host_(ranks_per_host), run_(options) {
   const ErrorBounds bounds;
   header_.set_run("built");
   header_.set_ranks(tiling.ranks);
@@ -199,14 +199,15 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
       continue;
     }
     saved_planes.push_back(plane);
-    times.push_back({step, kFirstLabel + static_cast<int64_t>(step), 0, elapsed_ns_, wall_ns});
+    times.push_back({step, kFirstLabel + run_.later_labels + static_cast<int64_t>(step), 0,
+                     elapsed_ns_, wall_ns});
   }
   if (shape.windows.empty()) return append(manifest);
   format::write_times(times, shape, block);
   if (!ledger_.placement_saved()) {
     if (!header_.no_hosts()) block.set_placement(format::compress_placement(placement()));
     ledger_.set_placement_saved(true);
-    ledger_.set_start_unix_ms(kStartUnixMs - 1000);
+    ledger_.set_start_unix_ms(kStartUnixMs + run_.later_ms - 1000);
   }
   std::string body;
   for (const std::string& section : encode_sections(shape, steps, options.counts, saved_planes)) {

@@ -37,6 +37,9 @@ struct BlockOptions {
 struct RunOptions {
   bool has_clock = true;
   bool has_hosts = true;
+  // For a later job of a campaign, these are added to its start and its labels.
+  int64_t later_ms = 0;
+  int64_t later_labels = 0;
 };
 
 // Unless their lengths are given, step n ends at kStartUnixMs + 1000 n and has the label
@@ -82,6 +85,7 @@ class TraceBuilder {
 
   format::Header header_;
   uint32_t ranks_per_host_;
+  RunOptions run_;
   format::Ledger ledger_;
   format::Block next_block_;  // What the next block is to say about processes.
   int64_t elapsed_ns_ = 0;

@@ -15,13 +15,15 @@ from typing import TYPE_CHECKING
 
 from ._recording import Count, Region, count, finish, init, region, step
 
-__all__ = ["Count", "Error", "Region", "Trace", "count", "finish", "init", "open", "region", "step"]
+__all__ = ["Campaign", "Count", "Error", "Region", "Trace", "count", "finish", "init", "open", "region",
+           "step"]
 
 if TYPE_CHECKING:
+    from ._campaign import Campaign
     from ._reader import Error
     from ._trace import Trace, open
 else:
-    _READING = {"Error": "._reader", "Trace": "._trace", "open": "._trace"}
+    _READING = {"Campaign": "._campaign", "Error": "._reader", "Trace": "._trace", "open": "._trace"}
 
     def __getattr__(name: str) -> object:
         """The reader is loaded on first use, so that a program that only records needs neither NumPy nor pandas."""

@@ -138,3 +138,10 @@ class Snapshot:
         _call("counts" if of_counts else "values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size),
               ctypes.c_void_p(ns.ctypes.data), ctypes.c_bool(errors))
         return ns
+
+
+def ask_campaign(jobs: list[Snapshot], names: list[bytes], steps: str, report: bool) -> Any:
+    """Their report, or else each one's first selected step and the number of them."""
+    handles = (ctypes.c_void_p * len(jobs))(*(job._handle.value for job in jobs))
+    return json.loads(_call("campaign", handles, (ctypes.c_char_p * len(jobs))(*names), ctypes.c_size_t(len(jobs)),
+                            steps.replace("\0", "?").encode(), _ANALYST if report else None).raw)

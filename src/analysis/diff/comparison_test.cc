@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "analysis/diff/trial.h"
 #include "model/error.h"
 #include "support/summaries.h"
 #include "support/trace_builder.h"
@@ -97,6 +98,9 @@ TEST(Diff, AnEndInNoRegionMayBeThatOfEitherGroup) {
   const Comparison changed({prompt, ice, "a"}, {late, ice, "b"});
   EXPECT_FALSE(changed.exact());
   EXPECT_EQ(changed.verdict(), "unknown");
+  const std::vector<ComparedRun> before = {{prompt, ice, "a1"}, {prompt, ice, "a2"}};
+  const std::vector<ComparedRun> after = {{late, ice, "b1"}, {late, ice, "b2"}};
+  EXPECT_EQ(judge({before, after}, {}).verdict, "unknown");
 }
 
 TEST(Diff, AHangAfterTheLastStepIsInTheTotal) {

@@ -23,21 +23,6 @@ constexpr double kGoodBalance = 0.95;
 constexpr double kLeastPart = 0.005;
 constexpr double kLeastCoreHours = 0.1;
 
-// The parts that are measured come first, and then those that are estimated.
-std::string shares_text(const Report& report) {
-  const double wall_ns = report.series.wall_ns;
-  std::vector<std::string> shares;
-  for (const bool is_estimate : {false, true}) {
-    std::string_view hedge = !is_estimate ? "" : shares.empty() ? "probably " : "and probably ";
-    for (const AccountPart& part : parts_of(report)) {
-      if (part.is_estimate == is_estimate && part.ns >= kLeastPart * wall_ns)
-        shares.push_back(fmt::format("{}{} {}", std::exchange(hedge, ""),
-                                     percent_text(part.ns / wall_ns), part.label));
-    }
-  }
-  return fmt::format("{}", fmt::join(shares, ", "));
-}
-
 // Without a clock, only the mean rank's time is exact.
 std::string wall_text(const Report& report) {
   std::string text = duration_text(report.series.wall_ns);
@@ -202,6 +187,20 @@ std::vector<AccountPart> parts_of(const Report& report) {
            of.finished_ns, decoded}};
 }
 
+// The parts that are measured come first, and then those that are estimated.
+std::string shares_text(std::span<const AccountPart> parts, double wall_ns) {
+  std::vector<std::string> shares;
+  for (const bool is_estimate : {false, true}) {
+    std::string_view hedge = !is_estimate ? "" : shares.empty() ? "probably " : "and probably ";
+    for (const AccountPart& part : parts) {
+      if (part.is_estimate == is_estimate && part.ns >= kLeastPart * wall_ns)
+        shares.push_back(fmt::format("{}{} {}", std::exchange(hedge, ""),
+                                     percent_text(part.ns / wall_ns), part.label));
+    }
+  }
+  return fmt::format("{}", fmt::join(shares, ", "));
+}
+
 std::string headline(const Report& report) {
   const Series& series = report.series;
   if (series.saved_steps == 0) return "No step has been saved here, so there is nothing to report.";
@@ -216,7 +215,7 @@ std::string headline(const Report& report) {
   return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
                      wall_text(report),
                      supposed ? ", if each step ended with its slowest process" : "",
-                     shares_text(report), balance_text(report));
+                     shares_text(parts_of(report), series.wall_ns), balance_text(report));
 }
 
 std::vector<std::string> notes(const Report& report) {

@@ -485,15 +485,15 @@ FindingText describe(const Report& report, const Finding& finding) {
   text.when = writer.when();
   if (finding.reason && finding.reason->scope != Reason::Scope::kFinding) {
     text.title = title_of(*finding.reason);
-    text.sentences =
-        fmt::format("{}: {}{} {}.", text.title, proviso_text(report.trace, *finding.reason),
-                    text.who, units_text(report.trace, *finding.reason));
+    text.statement = fmt::format("{}{} {}.", proviso_text(report.trace, *finding.reason), text.who,
+                                 units_text(report.trace, *finding.reason));
+    text.sentences = fmt::format("{}: {}", text.title, text.statement);
     return text;
   }
-  text.sentences =
-      fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who) + writer.remarks(),
-                  writer.elsewhere() + reason_sentence(report.trace, finding),
-                  saving_sentence(report, finding), advice_sentence(report, finding));
+  text.statement = writer.what(text.who);
+  text.sentences = fmt::format("{}: {}{} {}{}", text.title, text.statement + writer.remarks(),
+                               writer.elsewhere() + reason_sentence(report.trace, finding),
+                               saving_sentence(report, finding), advice_sentence(report, finding));
   return text;
 }
 

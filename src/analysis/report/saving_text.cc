@@ -20,16 +20,18 @@ constexpr double kLeastTold = 0.005;
 constexpr double kLeastFootTold = 0.18;
 
 std::string share_text(const Report& report, double ns) {
-  return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
+  return analysis::share_text(ns, report.series.wall_ns);
 }
 
-// One figure if the range is narrow, and only its top if it starts at next to nothing.
 std::string saving_text(const Report& report, const Saving& saving) {
-  const auto [ns, least_ns, most_ns] = saving;
-  if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * report.series.wall_ns)
-    return share_text(report, ns);
-  if (least_ns < kLeastFootTold * most_ns) return "up to " + share_text(report, most_ns);
-  return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
+  return analysis::saving_text(saving, report.series.wall_ns);
+}
+
+// Slower hardware can be mended, and a stall or a leak need not be.
+bool can_work_vanish(const Finding& finding) {
+  if (finding.reason) return finding.reason->is_slower;
+  return finding.kind != Kind::kOverloaded && finding.kind != Kind::kPeriodicWork &&
+         finding.kind != Kind::kSlowGroup && finding.kind != Kind::kRunsOn;
 }
 
 std::string_view advice(const Report& report, const Finding& finding) {
@@ -87,6 +89,35 @@ std::string_view advice(const Report& report, const Finding& finding) {
 }
 
 }  // namespace
+
+std::string share_text(double ns, double wall_ns) {
+  return fmt::format("{} ({})", duration_text(ns), percent_text(ns / std::max(wall_ns, 1.0)));
+}
+
+Saving as_told(const Saving& saving, double wall_ns) {
+  const auto [ns, least_ns, most_ns] = saving;
+  if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * wall_ns) return {ns};
+  return {ns, least_ns < kLeastFootTold * most_ns ? 0 : least_ns, most_ns};
+}
+
+std::string saving_text(const Saving& saving, double wall_ns) {
+  const auto [ns, least_ns, most_ns] = as_told(saving, wall_ns);
+  if (least_ns == most_ns) return share_text(ns, wall_ns);
+  if (least_ns == 0) return "up to " + share_text(most_ns, wall_ns);
+  return fmt::format("{} to {}", share_text(least_ns, wall_ns), share_text(most_ns, wall_ns));
+}
+
+Fix fix_of(const Finding& finding, double wall_ns) {
+  constexpr std::string_view kDealing = "Dealing that work out evenly";
+  if (finding.kind == Kind::kTurns) return {"Running it on all at once", finding.saving()};
+  if (finding.is_dealt_out()) return {kDealing, finding.saving(), true};
+  if (is_of_load(finding)) return {"Evening it out", finding.saving(), true};
+  if (!finding.dealt_out || finding.masked || can_work_vanish(finding))
+    return {"Fixing it", finding.saving()};
+  if (finding.dealt_out->most_ns < kLeastTold * wall_ns)
+    return {"Doing without that work", finding.saving()};
+  return {kDealing, *finding.dealt_out, true};
+}
 
 std::string advice_sentence(const Report& report, const Finding& finding) {
   const std::string_view text = advice(report, finding);

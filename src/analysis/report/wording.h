@@ -19,10 +19,26 @@ struct FindingText {
   std::string who;  // Empty if no ranks are named.
   std::optional<uint32_t> host;
   std::string when;
+  std::string statement;  // What happened, with no word on its reason or its saving.
   std::string sentences;  // All of it, with the title and the saving.
 };
 
 FindingText describe(const Report& report, const Finding& finding);
+
+// "1.20 s (12%)"
+std::string share_text(double ns, double wall_ns);
+// One figure if the range is narrow, and from zero if it starts at next to nothing.
+Saving as_told(const Saving& saving, double wall_ns);
+std::string saving_text(const Saving& saving, double wall_ns);
+
+// The one fix of a cause that a short answer prices: dealing its work out, unless that can vanish.
+struct Fix {
+  std::string_view words;  // "Fixing it"
+  Saving saving;
+  bool keeps_the_work = false;
+};
+
+Fix fix_of(const Finding& finding, double wall_ns);
 
 // What fixing it would save.
 std::string saving_sentence(const Report& report, const Finding& finding);
@@ -42,6 +58,9 @@ struct AccountPart {
 };
 
 std::vector<AccountPart> parts_of(const Report& report);
+
+// "70% work, and probably 30% communication"
+std::string shares_text(std::span<const AccountPart> parts, double wall_ns);
 
 // The wall time and where it went, then the load balance.
 std::string headline(const Report& report);

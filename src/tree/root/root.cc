@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "format/description.h"
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
@@ -644,6 +645,7 @@ void Root::append_end() {
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
   format::copy_header_if_due(*header_, manifest);
   if (manifest.end().how() != format::End::FINISHED) note_whereabouts(progress, *header_, manifest);
+  format::describe_if_due(settings_.description, *header_, manifest);
   append(manifest);
 }
 
