@@ -55,7 +55,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
-- [launches_in_a_long_outage_get_no_trace](launches_in_a_long_outage_get_no_trace.md): Quick launches that end in a long outage can get no trace, though their rows are kept.
 
 ## Saved data: stores, `close` and salvage
 
@@ -521,6 +520,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
+- [launches_in_a_long_outage_get_no_trace](launches_in_a_long_outage_get_no_trace.md): Quick launches that end in a long outage could get no trace.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [launches_race_for_a_cut_hosts_rows](launches_race_for_a_cut_hosts_rows.md): Launches raced for a cut-off host's rows.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.

@@ -1,13 +1,15 @@
-# Quick launches that end in a long outage can get no trace
+# Quick launches that ended in a long outage could get no trace
 
-**Found by.** A search for why `five_hundred_launches_in_1024_descriptors.py` once had 494 whole traces. That script had
-thrown away what `run` said, and now prints it. It passed seven more runs on two to four cores, so it is not known that this is the same bug.
+**Found by.** A search for why `five_hundred_launches_in_1024_descriptors.py` once had 494 whole traces. That run's output was not kept,
+so it is likely but not proven that this was the same bug. It needs only that the last launches wait long for their roles.
 
-**How it showed.** A script starts 80 quick launches, and all aggregators are paused for 38 s. For some launches `run`
-says "could not write the trace: nothing that was saved of run ... can be read", and prints a `close` command. Their rows
-are kept, and `close --rows` on one of them gave all its steps. In one run each, release 1.4.1 left 6 traces unwritten, and two later builds 14 and 0. It depends on timing: a second run of the build that had left 14 left none.
-Pausing the stores or the agents as long, or any role for 12 s, cost none.
+**How it showed.** A script starts 80 quick launches, and all aggregators are paused. For the last few, `run`
+said "could not write the trace: nothing that was saved of run ... can be read", and printed a `close` command. Their rows
+were kept. With a pause of 38 s it showed in few runs, and in none of seven on busy cores, where the command itself ended later. With 75 s it showed in three of three.
 
-**Cause.** Not found. The one launch that we followed never said that it was keeping its last rows, so we guess that the trace was tried before the rows were on disk.
+**Cause.** A launch that has waited too long for ports gets no roles, and its trace is made of the rows that its hosts keep. The coordinator wrote it
+one second later, unless a host had objected. A host that had yet to learn of that launch could not object, so silence was taken for proof.
 
-**Test.** `tests/bugs/launch/launches_in_a_long_outage_get_no_trace.py`, which is open.
+**Fix.** The coordinator knows which hosts have a launch's rings, and which have kept them. It waits for those that it hears, for up to 15 s.
+
+**Test.** `tests/bugs/launch/launches_in_a_long_outage_get_no_trace.py`, which then passed three of three.

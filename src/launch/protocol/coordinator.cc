@@ -322,7 +322,8 @@ void Coordinator::tend(uint32_t number) {
                       .processes = wire::NONE,
                       .terminated_at = terminated_at_,
                       .may_be_killed = may_be_killed,
-                      .told_alerts = &launch.told_alerts});
+                      .told_alerts = &launch.told_alerts,
+                      .awaits_rows = hears_a_host_with_unkept_rows(launch)});
   if (launch.takes_rings() && has_heard_all_hosts()) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
@@ -446,6 +447,15 @@ bool Coordinator::hosts_have_joined() const {
     return has_heard_heir_ && (quiet >= kUncountedHostsJoin || crews_.hosts() == launched_);
   if (launched_ == 0) return quiet >= kUncountedHostsJoin;
   return crews_.hosts() >= launched_ || quiet >= kCountedHostsJoin;
+}
+
+// A host may be slow to learn of a launch's end, so that it has not objected proves nothing.
+bool Coordinator::hears_a_host_with_unkept_rows(const Launch& launch) const {
+  return launch.supervisor->assignment().abandoned() &&
+         std::ranges::any_of(launch.members, [&](const auto& entry) {
+           const auto& [crew, member] = entry;
+           return !includes(member.safe | crews_.missed_of(crews_.at(crew)), member.seats);
+         });
 }
 
 Seats Coordinator::seats_with_unsaved_rows(const std::string& crew) const {

@@ -163,6 +163,7 @@ class Coordinator final : public net::Node {
   void give_orders(const std::string& name, bool wants_hello = false);
   void call_roll();
   void call_roll_through_launches();
+  bool hears_a_host_with_unkept_rows(const Launch& launch) const;
   Seats seats_with_unsaved_rows(const std::string& crew) const;
   bool may_have_unknown_rings() const;  // On a host that has told of none.
   Seats killed_with_rows(const std::string& crew) const;

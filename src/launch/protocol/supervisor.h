@@ -40,6 +40,7 @@ struct Circumstances {
   bool has_stray_rings = false;            // It has yet to hear which launch some are of.
   bool may_be_killed = false;              // It is being suspended, or nobody explains a SIGTERM.
   const format::Alerts* told_alerts = nullptr;  // Only the coordinator tells the user of any.
+  bool awaits_rows = false;  // The coordinator hears a host that has yet to keep its rows.
 };
 
 class Supervisor {

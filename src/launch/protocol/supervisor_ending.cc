@@ -171,8 +171,10 @@ bool Supervisor::should_write() const {
     turn = kMissed;
   }
   if (assignment().ended()) return waited >= turn;
-  // Hosts first report to the coordinator when they hear that the run is abandoned.
-  return waited >= turn + 2 * kProbe && !reports_.any(wire::UNKEPT);
+  // Hosts first report to the coordinator when they hear that the run is abandoned. One that has
+  // lost its rings never says that it has kept them.
+  return waited >= turn + (circumstances_.awaits_rows ? kKeepRows : 2 * kProbe) &&
+         !reports_.any(wire::UNKEPT);
 }
 
 void Supervisor::write_trace() {

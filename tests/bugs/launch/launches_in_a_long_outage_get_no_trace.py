@@ -2,7 +2,8 @@
 """Many quick launches end while no aggregator answers, and `run` writes no trace for some, though it keeps their rows.
 
 Promise: where the hosts have kept their rows, `run` puts them into the trace.
-Trigger: every aggregator is paused for 38 s, from 3 s on. With CONTROL=1 none is.
+Trigger: every aggregator is paused for 75 s, from 3 s on, so the last launches never get roles.
+With CONTROL=1 none is.
 """
 # cores: own
 import contextlib
@@ -19,7 +20,7 @@ LAUNCHES = 80
 
 def pause_aggregators(site):
     time.sleep(3)
-    end, paused = time.monotonic() + 38, set()
+    end, paused = time.monotonic() + 75, set()
     while time.monotonic() < end:
         for pid in set(site.roles("aggregator")) - paused:
             with contextlib.suppress(ProcessLookupError):
