@@ -1,6 +1,6 @@
 # Where a GPU's time should come from
 
-**This is not decided, because nothing here has run on a GPU.** We asked for an H200 nine times, and none was to be had. The measurement is ready in
+**This is not decided, because nothing here has run on a GPU.** We asked for an H200 ten times, and none was to be had. The measurement is ready in
 [experiments/gpu](../experiments/gpu/README.md), and this page fixes beforehand which figures will decide.
 
 ## The problem
