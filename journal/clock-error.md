@@ -14,6 +14,15 @@ A clock that a later root has started is another clock, so a ring that is told i
 The error goes with the ring's rows, and the ledger keeps the largest. Deaths are dated within it. A run's length is made up for a late rank only by what the clock says less that error,
 and calendars count only where they agree with the clock.
 
+Six of 10,000 fresh seeds still had a length or a death that was 1 to 6 s late, unmarked. There were three causes, and each widens the error:
+
+- A death was saved before the error was known. Readers now widen every death by the trace's largest error, whenever that was found.
+- A leap went unseen if every ring that was told the clock before it had gone. Aggregators now compare the clock with their calendar, and add its leaps.
+  A calendar that is set back looks the same, so it adds to the stated error although nothing is wrong. That shifts no value.
+- A root vouched for a reading that had come in a late message, or from a clock that had leapt. It now adds how far that reading lies from its calendar.
+
+With those, and a check that allows a stated error only in runs that have a reason for one, 2,500 fresh seeds each of the usual kind, `--segments`, `--timed` and `--rough` had no wrong time.
+
 It deleted the checkers' excuses for a run's length and for the times of deaths. They now require the truth within the stated error.
 
 ## Options
@@ -30,8 +39,6 @@ It deleted the checkers' excuses for a run's length and for the times of deaths.
 ## What is left
 
 - Two clocks cannot be related while all who know the first are silent. The shift is then marked, and not mended.
-- A leap goes unseen if every host that was told before it has already gone. Linux's steady clock does not leap. `simulation --segments --seed 873100213` was one: 15.7 s became 17.5 s.
-- A death that is saved before an error is known does not allow for it, and a root may vouch for a stale reading. [A patch](../experiments/clock-error-in-readers) mends the four known seeds, but has had no other test.
 - A link that is always slow dates the start of a ring without ticks that much too early, since such a ring keeps only leaps as its error.
 
 ## What it costs

@@ -17,9 +17,9 @@ A seed's run changes with the code, so these may not repeat.
 | `--segments` 56000782 | The same | The checker: the gap is the run's last, and the 658 ms are those until another rank's death. Corrected |
 | `--segments` 71004351 | Two different records were chosen | The product: [a sound store set its log aside](sound_store_yields_to_its_own_fork.md). Since mended |
 | `--segments` 71005957 | A rank's last 425 ms are lost | Not traced. Three steady clocks had jumped, and ticks lay apart. It no longer fails |
-| `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. One host sealed its ranks before the steady clocks of both aggregators jumped, and the other was first told the clock after that. The stated error does not cover it |
-| `--segments` 873000133, `--timed` 874000194 | A death is dated 2.3 s late | The product. A host sealed its rings after an aggregator's steady clock had jumped. Not traced further |
-| 872200321 | A run of 5.7 s is saved as 6.7 s | The product, with no jump. A host sealed its rings and left while the roots changed. Not traced further |
+| `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. One host sealed its ranks before the steady clocks of both aggregators jumped, and the other was first told the clock after that. Since mended: aggregators watch for leaps too |
+| `--segments` 873000133, `--timed` 874000194 | A death is dated 2.3 s late | The product. A host sealed its rings after an aggregator's steady clock had jumped. [Since mended](../clock-error.md) |
+| 872200321 | A run of 5.7 s is saved as 6.7 s | The product, with no jump. A host sealed its rings and left while the roots changed. [Since mended](../clock-error.md) |
 | `--segments` 873200857, `--rough` 871101101 | A run is too long by 6 s and by 2 s | Not traced further. In each, a steady clock jumped and a host was given back |
 | `--counts` 875100922 | Equal steps were cut by the clock | Probably the checker: one rank hung, and the others were over half a ring ahead, which is when the run turns to ticks |
 | 872201092 | A row lies beyond its rank's life | The product: a segment dated a death 0.7 s before the agent did, and shortened the life while that agent still sent its rows. Since mended |

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/budget.h"
+#include "format/clock_error.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "format/record.h"
@@ -63,6 +64,12 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
     } else {
       at_next_step_.push_back(std::move(departure));
     }
+  }
+  if (const uint32_t error_ms = manifest.ledger().clock_error_ms();
+      error_ms > clock_error_ms_ && error_ms != kUnknownClockError) {
+    auto all = std::make_shared<Endings>(*endings_);
+    format::allow_for_clock_error(error_ms - std::exchange(clock_error_ms_, error_ms), all->deaths);
+    endings_ = std::move(all);
   }
   if (block.has_endings() || end.has_endings())
     take_endings(block.has_endings() ? block.endings() : end.endings());
@@ -186,7 +193,9 @@ void Processes::recall_departures(const format::Manifest& manifest, uint32_t ver
 
 void Processes::take_endings(const format::Endings& endings) {
   auto all = std::make_shared<Endings>(*endings_);
-  all->add(format::from_message(endings, ranks_));
+  Endings more = format::from_message(endings, ranks_);
+  format::allow_for_clock_error(clock_error_ms_, more.deaths);
+  all->add(more);
   endings_ = std::move(all);
 }
 

@@ -64,6 +64,7 @@ class Processes {
   Presence presence_;
   std::vector<Departure> at_next_step_;  // They count once the trace has a step without them.
   std::shared_ptr<const Endings> endings_ = std::make_shared<Endings>();
+  uint32_t clock_error_ms_ = 0;  // For which their deaths allow.
   std::vector<StepRange> forgotten_;
   std::vector<Tail> hang_note_;
   format::Alerts alerts_;

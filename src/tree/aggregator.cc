@@ -74,6 +74,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
       fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()),
                                    net::Time(message->clock_error_ns()), io_, plan_.clock());
     }
+    fresh_clock_.watch_for_leaps(io_, plan_.clock());
     dispatch(from, std::move(*message));
     restore_clock();
     check_clock();
@@ -525,7 +526,7 @@ void Aggregator::settle() {
 // Others hear of it at once, or a successor might wait for a clock that nobody knows.
 void Aggregator::start_clock(bool is_new) {
   plan_.clock().start(io_.now(), io_.calendar());
-  fresh_clock_.vouch();
+  fresh_clock_.vouch(io_, plan_.clock());
   has_read_calendar_ = true;
   wire::Plan fact;
   fact.set_clock_starter(index_ + 1);
@@ -559,7 +560,7 @@ void Aggregator::check_clock() {
   if (fresh_clock_.is_fresh() || !plan_.clock().is_started(now)) return;
   if (root_) {
     if (!leads_with_clock_since_) leads_with_clock_since_ = now;
-    if (now - *leads_with_clock_since_ >= kSuspicion) fresh_clock_.vouch();
+    if (now - *leads_with_clock_since_ >= kSuspicion) fresh_clock_.vouch(io_, plan_.clock());
   } else if (plan_.wire().epoch() != 0 && now >= clock_question_due_at_) {
     leads_with_clock_since_.reset();
     clock_question_due_at_ = now + kAggregatorTick;

@@ -355,7 +355,12 @@ class TimedLifeCheck final : public LifeCheck {
       longest_tail = std::max(longest_tail, Time(tail_of(process).ns));
     const bool is_whole = trace_.state() == "finished" && evidence_.has_true_times() &&
                           !trace_.windows().empty() && trace_.windows().back().saved();
-    const Time slack = kTimesAgreeWithin + trace_.clock_error_ms() * 1ms;
+    // A stated error excuses only runs that have a reason for one. Without the run's clock, only
+    // calendars tell steps that lie beside a finished rank's last from those of a late rank.
+    const Scenario& scenario = evidence_.scenario;
+    const bool may_err = evidence_.faults.moved_clocks || evidence_.faults.reset_run_clock ||
+                         (!scenario.calendars_agree && scenario.has_phase(Phase::Gait::kUnequal));
+    const Time slack = kTimesAgreeWithin + (may_err ? trace_.clock_error_ms() * 1ms : 0ms);
     require(elapsed <= ended - began + slack &&
                 (!is_whole || elapsed + longest_tail >= ended - began - slack),
             "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);

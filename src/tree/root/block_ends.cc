@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/clock_error.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "format/record.h"
@@ -32,15 +33,14 @@ Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uin
   const int64_t start_ns = start_of_run(census, ledger);
   if (endings.last_finish_ns > 0)
     endings.last_finish_ns = std::max<int64_t>(endings.last_finish_ns - start_ns, 0);
-  // The host that began first may be silent, and not know of later leaps. So two errors add up.
-  const bool has_bound = clock_error_ms(census, ledger) != kUnknownClockError;
-  const int64_t error_ns = has_bound ? clock_error_ms(census, ledger) * int64_t{2'000'000} : 0;
   for (Death& death : endings.deaths) {
-    death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns - error_ns, 0);
-    if (!has_bound) death.latest_ns.reset();
-    if (death.latest_ns)
-      death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns + error_ns, 0);
+    death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns, 0);
+    if (death.latest_ns) death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns, 0);
   }
+  // Readers allow for the largest known error of any ledger, which the last record cannot raise.
+  const uint32_t error_ms = clock_error_ms(census, ledger);
+  format::allow_for_clock_error(
+      error_ms - (error_ms == kUnknownClockError ? 0 : ledger.clock_error_ms()), endings.deaths);
   Endings by_calendar = format::from_message(census.ends().by_calendar(), ranks);
   // Nothing tells a rank that began late from one whose calendar is ahead, so the bounds allow
   // both.
@@ -142,6 +142,7 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
   *block.mutable_departures() = ends.departures();
   add_to_roll(ends, header.ranks(), *ledger.mutable_roll());
   ledger.set_launch(ledger.launch() - ends.launch());
+  ledger.set_clock_error_ms(clock_error_ms(census, ledger));
   Endings endings = endings_of(census, ledger, header.ranks());
   const bool lived_on = may_have_long_tail(endings);
   for (const format::Departure& some : ends.departures()) {
