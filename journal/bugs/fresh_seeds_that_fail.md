@@ -20,7 +20,9 @@ A seed's run changes with the code, so these may not repeat.
 | `--segments` 873100213 | A run of 15.7 s is saved as 17.5 s | The product. One host sealed its ranks before the steady clocks of both aggregators jumped, and the other was first told the clock after that. Since mended: aggregators watch for leaps too |
 | `--segments` 873000133, `--timed` 874000194 | A death is dated 2.3 s late | The product. A host sealed its rings after an aggregator's steady clock had jumped. [Since mended](../clock-error.md) |
 | 872200321 | A run of 5.7 s is saved as 6.7 s | The product, with no jump. A host sealed its rings and left while the roots changed. [Since mended](../clock-error.md) |
-| `--segments` 873200857, `--rough` 871101101 | A run is too long by 6 s and by 2 s | Not traced further. In each, a steady clock jumped and a host was given back |
+| `--segments` 873200857, `--rough` 871101101 | A run is too long by 6 s and by 2 s | The product. In each, a steady clock jumped and a host was given back. [Since mended](../clock-error.md) |
+| `--segments` 910000239 | A gap is `ring_full` long after the faults | After an outage of 38 s, a root that was started by hand waited 16 s before it took a sealed rank's rows, probably for want of [proof that they are this run's](../proof-of-a-run.md). The rings, of 29 s there, overflowed further. The gap is marked |
+| `--segments` 910001125 | The run does not end | All rows were sealed before the first record, and one host's were never taken, probably for the same want. They stay on the stores, [for `close`](late_aggregators_never_find_a_sealed_run.md) |
 | `--counts` 875100922 | Equal steps were cut by the clock | Probably the checker: one rank hung, and the others were over half a ring ahead, which is when the run turns to ticks |
 | 872201092 | A row lies beyond its rank's life | The product: a segment dated a death 0.7 s before the agent did, and shortened the life while that agent still sent its rows. Since mended |
 | `--counts` 562401045 and ten more | Cells are missing | The checker, in those that were looked at: a tiny budget gives up a block's counts first, and says so, but it read them as zeros. Corrected |

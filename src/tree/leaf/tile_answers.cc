@@ -29,6 +29,7 @@ std::shared_ptr<Answer> TileAnswers::take(const wire::Task& task, const TileBuff
              !guess.task.has_block() || guess.task.SerializeAsString() == task.SerializeAsString()};
     if (task.has_census()) guess.task.mutable_census()->clear_with_placement();
     guess.task.mutable_block()->set_first_step(steps.end());
+    guess.task.mutable_block()->clear_gaps();
     guess.task.set_end_step(steps.end() + steps.count);
   }
   return find(task, tile, start);

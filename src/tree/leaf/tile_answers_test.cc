@@ -72,6 +72,15 @@ TEST_F(TileAnswersTest, GuessesTheSecondCensusWithoutThePlacement) {
   EXPECT_FALSE(give(second));
 }
 
+TEST_F(TileAnswersTest, GuessesNoGapOfTheBlockBefore) {
+  wire::Task first = summary(0);
+  first.mutable_block()->add_gaps()->set_steps(1);
+  receive(2 * kSteps);
+  give(first);
+  EXPECT_EQ(take_guesses().size(), 1);
+  EXPECT_FALSE(give(summary(1)));
+}
+
 TEST_F(TileAnswersTest, DoesNotGuessAfterAChange) {
   receive(3 * kSteps);
   give(summary(0));
