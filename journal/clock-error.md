@@ -17,7 +17,7 @@ and calendars count only where they agree with the clock.
 Six of 10,000 fresh seeds still had a length or a death that was 1 to 6 s late, unmarked. There were three causes, and each widens the error:
 
 - A death was saved before the error was known. Readers now widen every death by the trace's largest error, whenever that was found.
-- A leap went unseen if every ring that was told the clock before it had gone. Aggregators now compare the clock with their calendar, and add its leaps.
+- A leap went unseen if every ring that was told the clock before it had gone. Aggregators and agents now compare the clock with their calendar, and add its leaps.
   A calendar that is set back looks the same, so it adds to the stated error although nothing is wrong. That shifts no value.
 - A root vouched for a reading that had come in a late message, or from a clock that had leapt. It now adds how far that reading lies from its calendar.
 

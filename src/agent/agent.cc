@@ -31,6 +31,7 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   if (message->has_ledger()) remember_roll(message->ledger());
   const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
+  fresh_clock_.watch_for_leaps(io_, plan_.clock());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_hello_sent_ns() &&
       fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()),

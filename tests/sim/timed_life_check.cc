@@ -363,7 +363,8 @@ class TimedLifeCheck final : public LifeCheck {
     const Time slack = kTimesAgreeWithin + (may_err ? trace_.clock_error_ms() * 1ms : 0ms);
     require(elapsed <= ended - began + slack &&
                 (!is_whole || elapsed + longest_tail >= ended - began - slack),
-            "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);
+            "a run of {} ms is saved as one of {} ms, with a stated error of {} ms",
+            (ended - began) / 1ms, elapsed / 1ms, trace_.clock_error_ms());
   }
 
   // With so few ranks, the lists of the longest tails hold every one.

@@ -45,6 +45,7 @@ class FreshClock {
       const int64_t by_calendar_ns = kRunClockOriginNs + io.calendar().count();
       if (trip > kClocksAgree && net::Time(by_calendar_ns - clock.ns_at(now)) <= trip)
         clock.hear(by_calendar_ns, now);
+      watch_for_leaps(io, clock);
     } else if (sent_at >= missed_at_) {
       missed_at_ = now;
       longest_round_trip_ *= 2;
