@@ -2,6 +2,7 @@
 
 import json
 import re
+import shlex
 
 import numpy as np
 import pytest
@@ -109,3 +110,11 @@ def test_diff_shows_that_mending_a_host_helps(laggard):
     assert laggard.json("diff", "slow-host.lag", "straggler.lag")[0]["verdict"] == "faster"
     assert "B is slower" in laggard("diff", "straggler.lag", "slow-host.lag").stdout
     assert laggard.json("diff", "straggler.lag", "straggler.lag")[0]["verdict"] == "same"
+
+
+def test_the_command_of_a_decision_can_be_pasted(laggard):
+    name = "a chain's first link.lag"
+    laggard("simulate", "--pattern", "front", "--ranks", 64, "--steps", 128, "--out", name)
+    [command] = [line[6:] for line in laggard("report", name).stdout.splitlines() if line.startswith("Next: ")]
+    laggard(*shlex.split(command)[1:])
+    assert len((laggard.folder / "ranks.weights").read_text().split()) == 64

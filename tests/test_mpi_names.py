@@ -87,7 +87,7 @@ def test_a_sampled_time_is_never_called_exact(tmp_path):
     assert all(row["error_ns"] > 0 for row in rows if row["region"] == "melt_ice" and row["ns"] > 0)
     assert all("error_ns" in line for line in trace.read("slowest", "--regions", "melt_ice") if any(line["ns"]))
     assert not any("error_ns" in line for line in trace.read("slowest", "--total"))
-    assert "estimates from samples" in call(LAGGARD, "report", trace.path).stdout
+    assert "estimates from samples" in call(LAGGARD, "report", trace.path, "--top", 3).stdout
 
 
 @sampled

@@ -48,9 +48,20 @@ def check_slowest(read: Reading, own: Array, share: str, waited: str) -> None:
     between(read, "others waited", waited, lead[sure].sum(), lead[possible].sum())
 
 
+def check_regions_alike(read: Reading) -> None:
+    """None of the first three has much more of the imbalance than of the work, or nearly half of it."""
+    work = read.values[:, :, read.program.work]
+    imbalance, mean = (work.max(1) - work.mean(1)).sum(0), work.mean(1).sum(0)
+    first = np.argsort(-imbalance)[:3]
+    read.check("regions alike", (imbalance / imbalance.sum() < np.minimum(1.55 * mean / mean.sum(), 0.41))[first].all())
+
+
 def check_printed_tables(read: Reading) -> None:
     read.check("table without rows", rows_of(read, "Where$") or not read.report["regions"])
     for read.sentence in rows_of(read, "Where$"):
+        if read.sentence == "  The first regions are only the largest, and little more uneven than the rest.":
+            check_regions_alike(read)
+            continue
         found = REGION_ROW.fullmatch(read.sentence)
         read.check("row without a rule", found)
         if found and not found[2]:

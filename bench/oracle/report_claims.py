@@ -3,6 +3,7 @@
 import group_claims  # noqa: F401  It adds its rules.
 import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
+from brief_claims import check_brief_finding, check_decision
 from count_claims import check_nature, check_natures_of_causes, hardware_is_slow
 from fixes import Fixes
 from mishap_claims import check_mishap
@@ -50,6 +51,16 @@ def share_against(read: Reading, told: str, others: str, little: str) -> None:
     read.near("their time", told, own.mean() / read.truth.tracing.tick, ESTIMATE)
     read.near("the others' time", others or 0.0, peers.mean() / read.truth.tracing.tick, ESTIMATE,
               LITTLE * number(told) if little else 0.02)
+
+
+@says(r"^Rank (\d+) is among the worst, with {N} times the excess of the rest of them")
+def worst_rank(read: Reading, rank: str, told: str) -> None:
+    claim = read.finding["claim"]
+    totals = read.line(claim["region"])[numbers_in(claim["steps"])].sum(0)
+    excess = totals - totals[numbers_in(claim["peers"])].mean()
+    rest = np.setdiff1d(read.finding["ranks"], [int(rank)])
+    read.check("worst rank", int(rank) in read.finding["ranks"] and excess[int(rank)] >= 0.9 * excess[rest].max())
+    read.near("excess of the worst rank", told, excess[int(rank)] / excess[rest].mean(), ESTIMATE)
 
 
 @says(r"the others that are not slow", clause=True)
@@ -401,6 +412,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
                    r"|(?:The|A further|Probably the|Probably a further) [^%]*%\) of waiting.*?\.")
     for found in rest.findall(read.page):
         read_aloud(read, found)
+    check_decision(read)
     if not truth.saved.all():
         return  # What a fix saves in a gap is anybody's guess.
     read_aloud(read, (report["remedies"] or {}).get("text", ""))
@@ -408,6 +420,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     for read.finding, read.saving in zip(report["findings"], fixes.savings(report["findings"])):
         marks.notes.append(read.finding["text"])
         read_aloud(read, read.finding["text"])
+        check_brief_finding(read)
         check_nature(read)
     possible = truth.run.wall - truth.program.run(truth.program.even * truth.program.noise).wall
     if possible > 0.1 * truth.run.wall:

@@ -1,5 +1,7 @@
 #include "cli/cluster_flags.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "launch/live_runs.h"
@@ -28,6 +30,15 @@ void ClusterFlags::add_live_run_to(CLI::App& app) {
   app.add_option("RUN", file_, "A live run's job number, or the folder that will hold its trace")
       ->type_name("")
       ->excludes("--cluster");
+}
+
+std::vector<std::string> ClusterFlags::words() const {
+  std::vector<std::string> words;
+  if (!file_.empty()) words = {"--cluster", file_};
+  if (!flags_.stores.empty())
+    words.insert(words.end(), {"--stores", fmt::format("{}", fmt::join(flags_.stores, ","))});
+  if (!flags_.secret_file.empty()) words.insert(words.end(), {"--secret-file", flags_.secret_file});
+  return words;
 }
 
 net::Cluster ClusterFlags::cluster() const {

@@ -20,6 +20,8 @@ class ClusterFlags {
   const std::string& run() const { return flags_.run; }
   // As when the command that started the cluster has cleaned up after it.
   bool file_is_gone() const { return !file_.empty() && !std::filesystem::exists(file_); }
+  // The flags that lead a reader to the same stores.
+  std::vector<std::string> words() const;
   // Throws Error unless it has three stores and a secret file.
   net::Cluster cluster() const;
   // The same, and it must have a run and its aggregators.

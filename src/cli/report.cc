@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/trace_flags.h"
 #include "format/new_file.h"
+#include "launch/process/shell_words.h"
 #include "model/text.h"
 
 namespace laggard::cli {
@@ -39,9 +40,11 @@ struct Answer {
 
 std::string render(const Flags& flags, const std::string& name, const analysis::Report& report) {
   if (flags.wants_json()) return to_json(report).dump() + "\n";
-  const analysis::Document document = to_document(report, name, flags.rows());
-  if (flags.wants_html()) return to_html(document, report);
-  return to_terminal(flags.top != 0 ? document : fit_to_screen(document, report.timeline),
+  if (flags.wants_html())
+    return to_html(to_document(report, name, flags.rows(), launch::shell_line({name})), report);
+  const std::string words = flags.trace.words_for(name);
+  return to_terminal(flags.top != 0 ? to_document(report, name, flags.top, words)
+                                    : to_brief_document(report, name, words),
                      &report.timeline);
 }
 
@@ -105,7 +108,8 @@ void define(CLI::App& app, Flags& flags) {
           ->excludes("--json");
   add_value(app, "-o,--out", "FILE", flags.out,
             "A new file, which may end in .html or .json; by default the standard output");
-  add_number(app, "--top", 1, 1'000'000, flags.top, "Show every table, with this many rows");
+  add_number(app, "--top", 1, 1'000'000, flags.top,
+             "The longer report, with this many rows in each table");
   add_number(app, "--search-steps", analysis::kFewestPlanes, analysis::kFewValues,
              flags.search_steps,
              "Seek causes in at most this many steps; by default in as many as fit into 320 MB");

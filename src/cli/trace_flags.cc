@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "format/file_log.h"
+#include "launch/process/shell_words.h"
 #include "model/error.h"
 #include "model/sequences.h"
+#include "model/text.h"
 #include "query/campaign.h"
 #include "query/origins.h"
 #include "store/client.h"
@@ -42,6 +44,11 @@ std::string TraceFlags::name() const {
 
 bool TraceFlags::live(const std::string& name) const {
   return cluster_.given() && !(name.ends_with(".lag") && std::filesystem::exists(name));
+}
+
+std::string TraceFlags::words_for(const std::string& name) const {
+  const launch::Arguments words = {name.starts_with('-') ? "./" + name : name};
+  return printable(launch::shell_line(live(name) ? launch::join(words, cluster_.words()) : words));
 }
 
 std::shared_ptr<format::LogSource> TraceFlags::source(const std::string& name) const {

@@ -40,6 +40,8 @@ class TraceFlags {
   // Whether that is a run on live stores.
   bool live() const { return live(name()); }
   bool live(const std::string& name) const;
+  // What names that trace on a command line, ready to paste.
+  std::string words_for(const std::string& name) const;
   const ClusterFlags& cluster() const { return cluster_; }
 
   // Everything, unless flags narrow it. Throws Error if they name what the trace cannot have.

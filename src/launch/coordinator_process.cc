@@ -352,6 +352,7 @@ class CoordinatorProcess {
   // For the launch with the most to say, which is seldom a set-up tool or an attempt that failed.
   void answer(const std::vector<wire::Launch>& launches) const {
     std::optional<query::Trace> largest;
+    std::string path;
     const auto size = [](const query::Trace& trace) {
       return trace.ranks() * (trace.steps() - query::count_steps(trace).gap);
     };
@@ -359,12 +360,15 @@ class CoordinatorProcess {
       const wire::Outcome& outcome = launch.assignment().outcome();
       if (outcome.trace().empty() || !format::has_appeared(outcome.trace())) continue;
       query::Trace trace = query::Trace::open_file(outcome.trace());
-      if (!largest || size(trace) >= size(*largest)) largest.emplace(std::move(trace));
+      if (!largest || size(trace) >= size(*largest)) {
+        largest.emplace(std::move(trace));
+        path = outcome.trace();
+      }
     }
     if (!largest) return;
     const std::string& advice = options_.recording.advice_on_one_step;
     if (largest->steps() <= 1 && !advice.empty()) say_line(advice);
-    std::fputs(analysis::short_answer(*largest).c_str(), stderr);
+    std::fputs(analysis::short_answer(*largest, printable(shell_line({path}))).c_str(), stderr);
   }
 
   // A saved window must be in two places. On one host, a second copy on the same disk adds nothing.

@@ -90,6 +90,7 @@ Json finding_json(const Campaign& campaign, const Recurrence& cause) {
                {"touched_steps", touched_steps(cause)},
                {"when", when_text(campaign, cause)},
                {"ranks", ranks},
+               {"brief", describe(campaign, cause)},
                {"text", describe(campaign, cause)},
                {"follows", follows_json(cause.follows)},
                {"jobs", jobs}});

@@ -58,7 +58,7 @@ std::vector<std::string> notes_of(const Report& report) {
   std::vector<std::string> all = flattened<std::string>(
       {{series.work.max_ns > 0 ? "" : headline(report)},
        notes(report),
-       caveats(report),
+       caveats(report, Length::kBrief),
        describe_gaps(trace, series.steps, series.unreadable),
        {describe_lost_detail(trace), describe_folding(trace, series.steps)}});
   if (std::ranges::any_of(series.moments, &Moment::by_clock))

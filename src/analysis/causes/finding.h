@@ -74,6 +74,12 @@ struct Claim {
   double excess_ns() const { return ns - peers_ns; }
 };
 
+// The rank that stands far above the rest of a finding's.
+struct WorstRank {
+  uint32_t rank = 0;
+  double times = 0;  // Its excess over their mean one.
+};
+
 struct Finding {
   enum class Kind : uint8_t {
     kOverloaded,          // The same ranks take longer than their peers.
@@ -106,6 +112,7 @@ struct Finding {
   std::string next_group = {};
   std::optional<size_t> column = {};
   std::optional<size_t> top_column = {};  // If it is in no one region: where most of it is.
+  double top_share = 1;                   // Of the loss, if that was measured.
   std::vector<size_t> other_columns =
       {};  // Where the saving comes from besides, the largest first.
 
@@ -135,6 +142,7 @@ struct Finding {
   double work_ns = 0;
 
   std::optional<Claim> claim = {};
+  std::optional<WorstRank> worst = {};
   std::vector<Claim> path = {};  // Of load that moves: the heavy ranks beside all, now and then.
   double stay_steps = 0;         // For how long a rank stays heavy. Zero if that is not known.
 

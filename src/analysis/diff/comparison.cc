@@ -7,6 +7,7 @@
 
 #include "analysis/diff/noise.h"
 #include "analysis/patterns/statistics.h"
+#include "query/earlier_samples.h"
 #include "query/rank_sums.h"
 
 namespace laggard::analysis {
@@ -173,6 +174,7 @@ void mark_doubtful(std::vector<RegionChange>& regions) {
     change.doubtful = change.step_loads[0] && change.step_loads[1] &&
                       2 * lone_ns > std::abs(change.change_ns()) &&
                       std::abs(change.change_ns()) > kSureChange * change.total_ns[0];
+    if (change.doubtful) change.error_ns = std::min(lone_ns, change.total_ns[1 - side]);
   }
 }
 
@@ -180,6 +182,19 @@ void mark_doubtful(std::vector<RegionChange>& regions) {
 double sampling_error_ns(const query::Trace& trace, const RegionChange& change) {
   const std::optional<size_t> column = trace.column_of(change.region.name);
   return column ? static_cast<double>(trace.regions()[*column].sampling_error_ns) : 0;
+}
+
+// A function took no less than nothing, and no more than all regions together.
+double error_of_difference_ns(const RegionChange& change, std::array<double, 2> errors_ns,
+                              const std::array<RunProfile, 2>& runs) {
+  const auto less_ns = [&](size_t side) {
+    return std::min(errors_ns[side], change.total_ns[side]);
+  };
+  const auto more_ns = [&](size_t side) {
+    const double room_ns = runs[side].total_ns(runs[side].all_regions) - change.total_ns[side];
+    return std::min(errors_ns[side], std::max(room_ns, 0.0));
+  };
+  return std::max(less_ns(0) + more_ns(1), more_ns(0) + less_ns(1));
 }
 
 void sort_by_change(std::vector<RegionChange>& regions, const std::array<RunProfile, 2>& runs) {
@@ -210,9 +225,16 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   fold_lone_regions(regions, a.trace, b.trace);
   mark_doubtful(regions);
   for (RegionChange& change : regions) {
-    const double error_ns = sampling_error_ns(a.trace, change) + sampling_error_ns(b.trace, change);
+    const std::array errors_ns = {sampling_error_ns(a.trace, change),
+                                  sampling_error_ns(b.trace, change)};
+    const double error_ns = errors_ns[0] + errors_ns[1];
     change.doubtful |= error_ns > 0 && std::abs(change.change_ns()) <= error_ns;
-    for (const RunProfile& run : runs) change.doubtful |= run.folded.contains(change.region.name);
+    change.error_ns += error_of_difference_ns(change, errors_ns, runs);
+    const bool is_folded =
+        runs[0].folded.contains(change.region.name) || runs[1].folded.contains(change.region.name);
+    change.doubtful |= is_folded;
+    if (is_folded || error_ns >= static_cast<double>(query::kUnstatedErrorNs))
+      change.error_ns = INFINITY;
   }
   sort_by_change(regions, runs);
   by_busiest = std::ranges::any_of(runs, [&](const RunProfile& run) {

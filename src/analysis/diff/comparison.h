@@ -36,6 +36,8 @@ struct RegionChange {
   // The regions inside it that only one run names, and that are counted with it.
   std::vector<std::string> included{};
   bool doubtful = false;  // Much of its change may be time that the other run calls otherwise.
+  // By how much its change may be off, for samples and other names. Infinite if nobody knows.
+  double error_ns = 0;
 
   double change_ns() const { return total_ns[1] - total_ns[0]; }
 };

@@ -234,8 +234,9 @@ TEST(Diff, AChangeWithinTheErrorOfTheSamplesIsMarked) {
                                      trace_of(after, {}, format::End::FINISHED, regions));
   for (const RegionChange& change : changed.regions)
     EXPECT_EQ(change.doubtful, change.region.name == "work1") << change.region.name;
-  EXPECT_THAT(to_terminal(to_document(changed, 20), nullptr),
-              HasSubstr("?: The change is not sure"));
+  const std::string text = to_terminal(to_document(changed, 20), nullptr);
+  EXPECT_THAT(text, HasSubstr("so a difference within its error"));
+  EXPECT_THAT(text, ::testing::ContainsRegex("work1 [^\n]* ±1.00 s +\\+5.0%"));
 }
 
 TEST(Diff, TheWallClockCountsTimeThatNoRegionRecorded) {

@@ -84,7 +84,7 @@ Section region_section(const Comparison& comparison, size_t rows) {
   const bool balances = !comparison.runs[0].coarse && !comparison.runs[1].coarse;
   Section section = {"Where the time changed",
                      {},
-                     {{"Region", "Kind", "A", "B", "Difference", "Change"}, "<<>>>>"}};
+                     {{"Region", "Kind", "A", "B", "Difference", "", "Change"}, "<<>>>>>"}};
   if (balances) {
     section.table.heads.insert(section.table.heads.end(), {"Balance A", "Balance B"});
     section.table.sides += ">>";
@@ -103,9 +103,13 @@ Section region_section(const Comparison& comparison, size_t rows) {
     for (size_t side = 0; side < 2; ++side)
       row.push_back(change.step_loads[side] ? duration_text(change.total_ns[side]) : "-");
     row.push_back(difference_text(change.total_ns));
-    row.push_back(!change.step_loads[1] ? "gone"
-                  : change.doubtful     ? "?"
-                                        : change_text(change.total_ns));
+    row.push_back(change.error_ns == 0          ? ""
+                  : std::isinf(change.error_ns) ? "?"
+                                                : "±" + duration_text(change.error_ns));
+    if (change.error_ns > 0) section.table.heads[row.size() - 1] = "Error";
+    // An exact time is in doubt only if it may be another region's, and then a share misleads.
+    const bool is_renamed = change.doubtful && !change.region.is_sampled();
+    row.push_back(!change.step_loads[1] ? "gone" : is_renamed ? "?" : change_text(change.total_ns));
     doubts |= change.doubtful;
     for (size_t side = 0; side < 2; ++side) {
       const bool shown =
@@ -121,8 +125,8 @@ Section region_section(const Comparison& comparison, size_t rows) {
   }
   if (doubts)
     section.lines.emplace_back(
-        "?: The change is not sure, since the two runs may give the same time to different "
-        "regions.");
+        "The two runs may give the same time to different regions, so a difference within its "
+        "error is not sure.");
   return section;
 }
 
@@ -184,6 +188,7 @@ Json region_json(const RegionChange& change) {
                {"total_change_ns", change.change_ns()},
                {"change_ns", step_ns(1) - step_ns(0)},
                {"includes", Json::array()},
+               {"error_ns", std::isinf(change.error_ns) ? Json() : Json(change.error_ns)},
                {"doubtful", change.doubtful}};
   for (const std::string& name : change.included) json["includes"].push_back(valid_utf8(name));
   for (size_t side = 0; side < 2; ++side) {

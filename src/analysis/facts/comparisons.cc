@@ -9,6 +9,8 @@ namespace {
 
 // Ranks differ lastingly if their totals in the two halves of the steps are correlated so much.
 constexpr double kLasts = 0.4;
+// A rank is named by itself if it has so many times the excess of the rest of its finding's.
+constexpr double kFarWorse = 2;
 
 // Ticks cut a period unevenly, so there only the search knows which of them it touches.
 bool names_its_own_steps(const Run& run, const Finding& finding) {
@@ -57,6 +59,27 @@ bool lasts(const Claim& claim, const Evidence& evidence) {
   append(all, claim.peers);
   return correlation(gather(evidence.totals_ns(0, 2), all), gather(evidence.totals_ns(2, 2), all)) >
          kLasts;
+}
+
+// The totals by rank are of all that was read, and count a rank that has ended as idle.
+std::optional<WorstRank> find_worst(const Run& run, const Finding& finding,
+                                    const Evidence& evidence, const Readings& named) {
+  const Claim& claim = finding.claim.value();
+  const auto is_early = [&](const Departure& of) { return of.step < finding.steps.end(); };
+  if (claim.ranks.size() < 2 || finding.kind == Kind::kSlowGroup ||
+      finding.shape == Shape::kScattered || named.size() < evidence.readings.size() ||
+      std::ranges::any_of(run.trace.departures(), is_early))
+    return std::nullopt;
+  const std::vector<float> totals = evidence.totals_ns();
+  const std::vector<float> own = gather(totals, claim.ranks);
+  const double peers_ns = mean(gather(totals, claim.peers));
+  const auto worst = std::ranges::max_element(own);
+  const double rest_ns = (mean(own) * own.size() - *worst) / (own.size() - 1) - peers_ns;
+  // A smaller excess is lost in the error of decoding.
+  if (rest_ns < std::max(kLeastExcess * peers_ns, kLeastSaving * *worst) ||
+      *worst - peers_ns < kFarWorse * rest_ns)
+    return std::nullopt;
+  return WorstRank{claim.ranks[worst - own.begin()], (*worst - peers_ns) / rest_ns};
 }
 
 // Windows differ in width, and a quarter is one of the steps.
@@ -161,6 +184,7 @@ bool check_comparison(const Run& run, const Evidence& evidence, Finding& finding
   if (finding.shape == Shape::kDrift)
     named.erase(named.begin(), named.end() - named.size() / kPartsOfDrift);
   take_figures(run, named, finding);
+  finding.worst = find_worst(run, finding, evidence, named);
   const Claim& claim = finding.claim.value();
   if (claim.excess_ns() <= kLeastSaving * claim.peers_ns ||
       (finding.kind == Kind::kLastingDifferences && !lasts(claim, evidence)))

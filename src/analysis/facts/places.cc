@@ -51,6 +51,10 @@ void check_regions(const query::Trace& trace, std::span<const double> loss_ns, F
   if (Where& main = main_column_of(finding);
       main && !rivals.empty() && loss_in(*main) < kLeastOfMost * std::ranges::max(loss_ns))
     main.reset();
+  if (const Where main = main_column_of(finding); main && !rivals.empty()) {
+    const double all_ns = sum_of(loss_ns, [](double of) { return std::max(of, 0.0); });
+    finding.top_share = loss_in(*main) / std::max(all_ns, 1.0);
+  }
   std::erase_if(finding.other_columns, [&](size_t column) {
     return loss_in(column) <= (finding.claim ? kLargeLoss / 2 * finding.excess_ns : 0);
   });

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "analysis/patterns/statistics.h"
+#include "analysis/report/decision.h"
 #include "analysis/report/sums.h"
 #include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
@@ -267,9 +268,16 @@ std::vector<std::string> notes(const Report& report) {
   return found;
 }
 
-std::vector<std::string> caveats(const Report& report) {
+std::vector<std::string> caveats(const Report& report, Length length) {
   const query::Trace& trace = report.trace;
-  std::vector<std::string> found = mapped(find_unseen(report), &Unseen::text);
+  const bool is_full = length == Length::kFull;
+  const std::optional<Decision> decision = decide(report);
+  const Saving saving = decision ? decision->saving.value_or(Saving{}) : Saving{};
+  // Ticks only widen a saving, and one that is known to within twofold is worth having anyway.
+  const auto matters = [&](const Unseen& of) {
+    return is_full || of.hides_work || !decision || 2 * saving.least_ns < saving.most_ns;
+  };
+  std::vector<std::string> found = mapped(filtered(find_unseen(report), matters), &Unseen::text);
   if (!report.doubled_waits.empty())
     found.push_back(fmt::format(
         "The regions hold more time than passed on the clock, by about that in {}. It is taken for "
@@ -285,7 +293,9 @@ std::vector<std::string> caveats(const Report& report) {
         "The regions hold {} times as much time as passed on the clock, so the shares above and "
         "the savings are scaled down to it.",
         number_text(1 / report.clock_share)));
-  if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
+  const bool may_be_tracers = saving.ns > 0 && saving.ns * trace.elapsed_ns() <
+                                                   1.0 * trace.tracer_ns() * report.series.wall_ns;
+  if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns() && (is_full || may_be_tracers))
     found.push_back(
         fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.",
                     percent_text(std::min(1.0 * trace.tracer_ns() / trace.elapsed_ns(), 1.0))));
@@ -297,7 +307,7 @@ std::vector<std::string> caveats(const Report& report) {
         names_text(trace, disputed)));
   if (std::string odd = query::odd_ranks_text(trace.origins()); !odd.empty())
     found.push_back(std::move(odd));
-  note_missing_names(report, found);
+  note_missing_names(report, length, found);
   return found;
 }
 

@@ -63,13 +63,6 @@ bool is_tick(const query::Trace& trace, uint64_t step) {
          query::Cut::kClock;
 }
 
-// Whether ranks that had no core have more threads than cores.
-bool is_crowded(const query::Trace& trace, const Finding& finding) {
-  return finding.kind == Kind::kCoreTaken && std::ranges::all_of(finding.ranks, [&](uint32_t rank) {
-           return trace.cores_of(rank) > 0;
-         });
-}
-
 // One that only tells of counts takes nothing out of what the other findings explain.
 bool sets_ranks_apart(const Finding& finding) {
   return !finding.ranks.empty() &&
@@ -79,6 +72,7 @@ bool sets_ranks_apart(const Finding& finding) {
 struct Writer {
   const Report& report;
   const Finding& finding;
+  Length length = Length::kFull;
   const query::Trace& trace = report.trace;
   bool by_clock = is_tick(trace, finding.steps.end() - 1);
   std::string_view each = finding.touched_steps == 1 ? "" : " a step";
@@ -133,7 +127,8 @@ struct Writer {
     const std::string lost = duration_text(finding.excess_ns * finding.touched_steps);
     const std::string_view was = finding.ranks.size() == 1 ? "was" : "were";
     const std::string place = in(finding.column);
-    const std::string most = finding.top_column ? ", most of all" + in(finding.top_column) : "";
+    const std::string most =
+        stands_out(finding.top_column) ? ", most of all" + in(finding.top_column) : "";
     const std::string regrid = "when " + region_text(trace, finding.regrid_column) + " runs";
     switch (finding.kind) {
       case Kind::kDrift:
@@ -144,7 +139,8 @@ struct Writer {
             finding.shape == Shape::kDrift
                 ? got_slower("", "the mean of " + printable(finding.next_group))
                 : took("the mean of " + printable(finding.next_group)) + " " + when(),
-            finding.column && region_text(trace, finding.column) != printable(finding.group)
+            stands_out(finding.column) &&
+                    region_text(trace, finding.column) != printable(finding.group)
                 ? ", most of all" + place
                 : "",
             &finding == report.findings.data()
@@ -256,6 +252,30 @@ struct Writer {
     return fmt::format("{} {}{} {}{}.{}", who, took(), place, when(), most, start);
   }
 
+  // Whether the region that has most of the loss is worth a look.
+  bool stands_out(Where column) const {
+    if (!column) return false;
+    return !is_merely_largest(
+        report, *column,
+        finding.kind >= Kind::kLingering ? share_of_imbalance(report, *column) : finding.top_share);
+  }
+
+  std::string worst() const {
+    if (!finding.worst) return "";
+    return fmt::format(" Rank {} is among the worst, with {} times the excess of the rest of them.",
+                       finding.worst->rank, number_text(finding.worst->times));
+  }
+
+  bool is_unsure(size_t column) const {
+    return finding.claim &&
+           may_lie_inside(trace, column, finding.excess_ns * finding.touched_steps);
+  }
+
+  // Who did what, and all that is known of why.
+  std::string account(const std::string& who) const {
+    return what(who) + worst() + remarks() + elsewhere() + reason_sentence(trace, finding);
+  }
+
   // What is known of why some ranks took longer than their peers.
   std::string remarks() const {
     const Kind kind = finding.kind;
@@ -306,8 +326,7 @@ struct Writer {
   std::string in(std::optional<size_t> column) const {
     if (!column) return "";
     const Region& region = trace.regions()[*column];
-    if (finding.claim && may_lie_inside(trace, *column, finding.excess_ns * finding.touched_steps))
-      return " somewhere in " + printable(region.name);
+    if (is_unsure(*column)) return " somewhere in " + printable(region.name);
     const bool placed = !region.source.empty() && region.nature != Nature::kStripped;
     return fmt::format(" in {}{}", printable(region.name),
                        placed ? " (" + printable(region.source) + ")" : "");
@@ -342,7 +361,12 @@ struct Writer {
 
   std::string path() const {
     const std::vector<Claim>& path = finding.path;
-    if (path.size() < 2) return "";
+    // Nobody can act on ranks from all over.
+    const auto is_scattered = [&](const Claim& of) {
+      return query::ranges_of(of.ranks).size() > 2 && report.grid.describe(of.ranks).empty();
+    };
+    if (path.size() < 2 || (length == Length::kBrief && std::ranges::any_of(path, is_scattered)))
+      return "";
     const auto stops = mapped(std::set{size_t{0}, path.size() / 2, path.size() - 1}, [&](size_t i) {
       const std::string place = report.grid.describe(path[i].ranks);
       return fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
@@ -430,6 +454,27 @@ struct Writer {
 
 }  // namespace
 
+bool is_crowded(const query::Trace& trace, const Finding& finding) {
+  return finding.kind == Kind::kCoreTaken && std::ranges::all_of(finding.ranks, [&](uint32_t rank) {
+           return trace.cores_of(rank) > 0;
+         });
+}
+
+double share_of_imbalance(const Report& report, size_t column) {
+  const auto imbalance_ns = [&](size_t of) { return report.series.regions[of].imbalance_ns(); };
+  return imbalance_ns(column) / std::max(sum_of(work_columns(report.trace), imbalance_ns), 1.0);
+}
+
+bool is_merely_largest(const Report& report, size_t column, double share_of_loss) {
+  // With less of the loss than this, it takes at least two more regions to make up the rest.
+  constexpr double kLeastOfFew = 0.4;
+  // It stands out if its share of the loss is so many times its share of the work.
+  constexpr double kMoreUneven = 1.5;
+  const double share_of_work =
+      report.series.regions[column].mean_ns / std::max(report.series.work.mean_ns, 1.0);
+  return share_of_loss < std::min(kLeastOfFew, kMoreUneven * share_of_work);
+}
+
 std::string region_text(const query::Trace& trace, std::optional<size_t> column) {
   return column ? printable(trace.regions()[*column].name) : "";
 }
@@ -491,8 +536,10 @@ FindingText describe(const Report& report, const Finding& finding) {
     return text;
   }
   text.statement = writer.what(text.who);
-  text.sentences = fmt::format("{}: {}{} {}{}", text.title, text.statement + writer.remarks(),
-                               writer.elsewhere() + reason_sentence(report.trace, finding),
+  text.is_region_unsure = finding.column && writer.is_unsure(*finding.column);
+  text.brief =
+      fmt::format("{}: {}", text.title, Writer{report, finding, Length::kBrief}.account(text.who));
+  text.sentences = fmt::format("{}: {} {}{}", text.title, writer.account(text.who),
                                saving_sentence(report, finding), advice_sentence(report, finding));
   return text;
 }

@@ -82,11 +82,16 @@ struct Report {
   uint64_t unbalanced_calls = 0;  // In the blocks that hold the selected steps.
 };
 
-// A few whole lines for a terminal: where the time went, and the first findings.
-std::string short_answer(const query::Trace& trace);
+// A few whole lines for a terminal: what to do, where the time went, and the first findings.
+// `words` name the trace on a command line. Without them no command is given.
+std::string short_answer(const query::Trace& trace, std::string_view words = {});
 
 // `name` is what the user called the trace, and `rows` the length of its tables.
-Document to_document(const Report& report, std::string_view name, size_t rows);
+Document to_document(const Report& report, std::string_view name, size_t rows,
+                     std::string_view words = {});
+// The same for one screen, with one saving for a cause and only the caveats that matter.
+Document to_brief_document(const Report& report, std::string_view name,
+                           std::string_view words = {});
 nlohmann::ordered_json to_json(const Report& report);
 
 // One page with no scripts, which loads nothing.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "analysis/causes/excess.h"
+#include "analysis/report/decision.h"
 #include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
@@ -22,8 +23,19 @@ constexpr double kLeastMentioned = 0.01;
 // A process or host stands out if it is the slowest for this share of the imbalance.
 constexpr double kLeadingShare = 0.35;
 
-Section opening(const Report& report) {
-  Section section = {"", flattened<std::string>({{headline(report)}, notes(report)})};
+constexpr std::string_view kAllAlike =
+    "The first regions are only the largest, and little more uneven than the rest.";
+
+Section opening(const Report& report, std::string_view words) {
+  Section section;
+  // The findings of the steps before a hang are not the first thing to act on.
+  const std::optional<Decision> decision = decide(report);
+  if (decision && (!decision->saving || query::last_hang(report.trace) == nullptr)) {
+    section.lines.push_back(describe(report, *decision));
+    if (!words.empty())
+      section.lines.push_back(std::string(kCommandMark) + command_text(*decision, words));
+  }
+  append(section.lines, flattened<std::string>({{headline(report)}, notes(report)}));
   // The steps before a hang may well have been fine, which is then not the news.
   if (const format::Alert* hang = query::last_hang(report.trace)) {
     section.lines.insert(section.lines.begin(),
@@ -32,7 +44,8 @@ Section opening(const Report& report) {
   return section;
 }
 
-Section causes(const Report& report, size_t rows) {
+Section causes(const Report& report, size_t rows, Length length) {
+  const std::optional<Decision> decision = decide(report);
   Section section = {.title = "What to fix, in this order", .bullets = true};
   const double wall_ns = report.series.wall_ns;
   size_t shown = std::min(rows, report.findings.size());
@@ -47,9 +60,10 @@ Section causes(const Report& report, size_t rows) {
         finding.is_interference() &&
         &*std::ranges::find(report.findings, finding.kind, &Finding::kind) == &finding;
     if (i < shown || is_first_interference) {
-      section.lines.push_back(describe(report, finding).sentences);
+      section.lines.push_back(length == Length::kFull ? describe(report, finding).sentences
+                                                      : brief_text(report, finding, decision));
     } else {
-      rest_ns += finding.lost_ns;
+      rest_ns += length == Length::kFull ? finding.lost_ns : fix_of(finding, wall_ns).saving.ns;
     }
   }
   if (const size_t hidden = report.findings.size() - section.lines.size(); hidden > 0) {
@@ -98,7 +112,8 @@ std::string patterns_text(const Report& report) {
 }
 
 // What the findings leave, or that there are none.
-Section rest(const Report& report) {
+Section rest(const Report& report, Length length) {
+  const bool is_decided = length == Length::kBrief && decide(report);
   const double share = report.leftover.ns / report.series.wall_ns;
   std::vector<std::string> sentences;
   if (report.findings.empty() && report.rank_count > 1) {
@@ -111,13 +126,14 @@ Section rest(const Report& report) {
         : report.series.is_unlisted() ? "No process or host stands out over whole windows."
                                       : "No process or host stands out.");
   }
-  if (share >= kLeastMentioned) {
+  if (share >= (is_decided ? kLargeLoss : kLeastMentioned)) {
     sentences.push_back(fmt::format("{} {} ({}) of waiting for slower processes {}.",
                                     report.findings.empty() ? "Probably the" : "Probably a further",
                                     duration_text(report.leftover.ns), percent_text(share),
-                                    patterns_text(report)));
+                                    is_decided ? "is in no finding" : patterns_text(report)));
   }
-  if (std::string text = remedies_text(report); !text.empty()) sentences.push_back(std::move(text));
+  if (std::string text = remedies_text(report); !text.empty() && !is_decided)
+    sentences.push_back(std::move(text));
   if (sentences.empty()) return {};
   return {"", {fmt::format("{}", fmt::join(sentences, " "))}};
 }
@@ -152,6 +168,12 @@ Section regions(const Report& report, size_t rows) {
          percent_text(load.over_mean()), duration_text(load.mean_ns / report.series.saved_steps)});
   }
   section.table.heads[0] += cut_text(section.table.rows.size(), report.columns.size());
+  const auto is_like_the_rest = [&](size_t of) {
+    return is_merely_largest(report, of, share_of_imbalance(report, of));
+  };
+  if (!report.columns.empty() && report.groups.empty() && !report.series.is_unlisted() &&
+      std::ranges::all_of(first_of(report.columns, kMostListed), is_like_the_rest))
+    section.lines.emplace_back(kAllAlike);
   return section;
 }
 
@@ -310,7 +332,7 @@ Section alerts(const Report& report, size_t rows) {
   return section;
 }
 
-Section coverage(const Report& report) {
+Section coverage(const Report& report, Length length) {
   const query::Trace& trace = report.trace;
   const Series& series = report.series;
   Section section = {"What the trace holds", describe_gaps(trace, series.steps, series.unreadable)};
@@ -319,7 +341,10 @@ Section coverage(const Report& report) {
   if (std::string folding = describe_folding(trace, series.steps); !folding.empty())
     section.lines.push_back(std::move(folding));
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
-  if (std::string ticks = ticks_text(report); !ticks.empty())
+  // The title tells of a run that has only ticks.
+  const bool is_mixed = !std::ranges::all_of(series.moments, &Moment::by_clock);
+  if (std::string ticks = ticks_text(report);
+      !ticks.empty() && (length == Length::kFull || is_mixed || report.findings.empty()))
     section.lines.push_back(std::move(ticks));
   if (series.is_unlisted())
     section.lines.emplace_back(
@@ -330,7 +355,9 @@ Section coverage(const Report& report) {
                     "may be booked to the wrong region.",
                     count_text(report.unbalanced_calls)));
   }
-  if (series.saved_steps > 0) section.lines.back().append(" ").append(exactness_text(report));
+  if (series.saved_steps > 0 &&
+      (length == Length::kFull || report.group || report.decoded_moments < series.moments.size()))
+    section.lines.back().append(" ").append(exactness_text(report));
   return section;
 }
 
@@ -353,34 +380,45 @@ std::string title(const Report& report, std::string_view name) {
                                 : steps_text(steps));
 }
 
-}  // namespace
-
-std::string short_answer(const query::Trace& trace) {
-  const Report report(trace, query::Selection::all(trace));
-  std::string text = to_terminal(opening(report));
-  const std::string last = to_terminal(Section{"", caveats(report)});
-  if (report.series.work.max_ns == 0 || report.rank_count == 1) return text + last;
-  Section first = causes(report, kMostListed);
-  first.title.clear();
-  return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "") +
-         last;
-}
-
-Document to_document(const Report& report, std::string_view name, size_t rows) {
-  Document document = {title(report, name), {opening(report)}};
+Document lay_out(const Report& report, std::string_view name, size_t rows, std::string_view words,
+                 Length length) {
+  Document document = {title(report, name), {opening(report, words)}};
+  const Section doubts = {"", caveats(report, length)};
   if (report.series.work.max_ns > 0) {
     append(document.sections,
-           std::array{causes(report, rows), rest(report), Section{"", caveats(report)},
+           std::array{causes(report, rows, length), rest(report, length), doubts,
                       regions(report, rows), tree(report, 2 * rows), timeline(report),
                       culprits(report, rows), stalls(report, rows)});
     std::erase_if(document.sections,
                   [](auto& of) { return of.lines.empty() && of.table.rows.empty(); });
-  } else if (std::vector<std::string> lines = caveats(report); !lines.empty()) {
-    document.sections.push_back({"", std::move(lines)});
+  } else if (!doubts.lines.empty()) {
+    document.sections.push_back(doubts);
   }
   if (!report.trace.alerts().empty()) document.sections.push_back(alerts(report, rows));
-  document.sections.push_back(coverage(report));
+  document.sections.push_back(coverage(report, length));
   return document;
+}
+
+}  // namespace
+
+std::string short_answer(const query::Trace& trace, std::string_view words) {
+  const Report report(trace, query::Selection::all(trace));
+  std::string text = to_terminal(opening(report, words));
+  const std::string last = to_terminal(Section{"", caveats(report, Length::kBrief)});
+  if (report.series.work.max_ns == 0 || report.rank_count == 1) return text + last;
+  Section first = causes(report, kMostListed, Length::kBrief);
+  first.title.clear();
+  return text + to_terminal(first) +
+         (report.findings.empty() ? to_terminal(rest(report, Length::kBrief)) : "") + last;
+}
+
+Document to_document(const Report& report, std::string_view name, size_t rows,
+                     std::string_view words) {
+  return lay_out(report, name, rows, words, Length::kFull);
+}
+
+Document to_brief_document(const Report& report, std::string_view name, std::string_view words) {
+  return fit_to_screen(lay_out(report, name, kMostListed, words, Length::kBrief), report.timeline);
 }
 
 }  // namespace laggard::analysis

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "analysis/causes/excess.h"
+#include "analysis/report/decision.h"
 #include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
@@ -100,34 +101,38 @@ Json per_unit_json(const query::Trace& trace, const Reason& of) {
 
 Json finding_json(const Report& report, const Finding& finding) {
   const FindingText text = describe(report, finding);
-  return {{"kind", text.kind},
-          {"title", text.title},
-          {"first_step", finding.steps.first},
-          {"steps", finding.steps.count},
-          {"touched_steps", finding.touched_steps},
-          {"after_steps", finding.follows_steps},
-          {"period", or_null(finding.period != 0, finding.period)},
-          {"when", text.when},
-          {"ranks", finding.ranks},
-          {"host", text.host ? Json(valid_utf8(report.trace.hosts().names[*text.host])) : Json()},
-          {"who", text.who},
-          {"region", region_name(report.trace, finding.column)},
-          {"other_regions", array_of(finding.other_columns,
-                                     [&](size_t of) { return region_name(report.trace, of); })},
-          {"percent_over_mean", 100 * finding.over_mean()},
-          {"lost_ns", std::round(finding.lost_ns)},
-          {"least_ns", std::round(finding.lost_ns - finding.less_ns)},
-          {"most_ns", std::round(finding.lost_ns + finding.more_ns)},
-          {"dealt_out_ns", finding.dealt_out ? Json(std::round(finding.dealt_out->ns)) : Json()},
-          {"alone_ns", finding.alone ? Json(std::round(finding.alone->ns)) : Json()},
-          {"nature",
-           finding.reason ? Json(finding.reason->is_slower ? "slower" : "more_work") : Json()},
-          {"per_unit", per_unit_json(report.trace, finding.reason.value_or(Reason{}))},
-          {"doubtful", finding.is_doubtful || finding.reason.value_or(Reason{}).is_supposed},
-          {"claim", claim_json(report.trace, finding.claim)},
-          {"path", array_of(finding.path, stop_json)},
-          {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},
-          {"text", text.sentences}};
+  return {
+      {"kind", text.kind},
+      {"title", text.title},
+      {"first_step", finding.steps.first},
+      {"steps", finding.steps.count},
+      {"touched_steps", finding.touched_steps},
+      {"after_steps", finding.follows_steps},
+      {"period", or_null(finding.period != 0, finding.period)},
+      {"when", text.when},
+      {"ranks", finding.ranks},
+      {"host", text.host ? Json(valid_utf8(report.trace.hosts().names[*text.host])) : Json()},
+      {"who", text.who},
+      {"region", region_name(report.trace, finding.column)},
+      {"other_regions",
+       array_of(finding.other_columns, [&](size_t of) { return region_name(report.trace, of); })},
+      {"percent_over_mean", 100 * finding.over_mean()},
+      {"lost_ns", std::round(finding.lost_ns)},
+      {"least_ns", std::round(finding.lost_ns - finding.less_ns)},
+      {"most_ns", std::round(finding.lost_ns + finding.more_ns)},
+      {"dealt_out_ns", finding.dealt_out ? Json(std::round(finding.dealt_out->ns)) : Json()},
+      {"alone_ns", finding.alone ? Json(std::round(finding.alone->ns)) : Json()},
+      {"nature",
+       finding.reason ? Json(finding.reason->is_slower ? "slower" : "more_work") : Json()},
+      {"per_unit", per_unit_json(report.trace, finding.reason.value_or(Reason{}))},
+      {"doubtful", finding.is_doubtful || finding.reason.value_or(Reason{}).is_supposed},
+      {"claim", claim_json(report.trace, finding.claim)},
+      {"path", array_of(finding.path, stop_json)},
+      {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},
+      {"worst", finding.worst ? Json{{"rank", finding.worst->rank}, {"times", finding.worst->times}}
+                              : Json()},
+      {"brief", brief_text(report, finding, decide(report))},
+      {"text", text.sentences}};
 }
 
 Json with_blame(Json json, const Culprit& culprit) {
@@ -189,6 +194,8 @@ void add_answer(const Report& report, Json& json) {
         {"wall_ns", std::round(part.wall_ns)}, {"region", region_name(report.trace, part.column)},
         {"horizon_steps", part.horizon_steps}, {"phases", part.phases}};
   });
+  const std::optional<Decision> decision = decide(report);
+  json["decision"] = decision ? to_json(report, *decision) : Json();
   json["headline"] = headline(report);
   json["account"] = array_of(parts_of(report), [](const AccountPart& part) {
     return Json{{"part", part.name},

@@ -19,12 +19,22 @@ constexpr double kLeastTold = 0.005;
 // So wide a range comes from a model that does not fit, whose foot is no surer than the rest.
 constexpr double kLeastFootTold = 0.18;
 
+constexpr std::string_view kDealing = "Dealing that work out evenly";
+
 std::string share_text(const Report& report, double ns) {
   return analysis::share_text(ns, report.series.wall_ns);
 }
 
 std::string saving_text(const Report& report, const Saving& saving) {
   return analysis::saving_text(saving, report.series.wall_ns);
+}
+
+// The fix that a finding's own saving is for.
+Fix own_fix(const Finding& finding) {
+  if (finding.kind == Kind::kTurns) return {"Running it on all at once", finding.saving()};
+  if (finding.is_dealt_out()) return {kDealing, finding.saving(), true};
+  return {is_of_load(finding) ? "Evening it out" : "Fixing it", finding.saving(),
+          is_of_load(finding)};
 }
 
 // Slower hardware can be mended, and a stall or a leak need not be.
@@ -34,7 +44,9 @@ bool can_work_vanish(const Finding& finding) {
          finding.kind != Kind::kSlowGroup && finding.kind != Kind::kRunsOn;
 }
 
-std::string_view advice(const Report& report, const Finding& finding) {
+}  // namespace
+
+std::string_view advice_text(const Report& report, const Finding& finding) {
   const bool is_slower = finding.reason && finding.reason->is_slower;
   if (is_slower && finding.kind != Kind::kSlowCommunication)
     return "see whether that follows the hardware when the ranks are placed otherwise";
@@ -88,8 +100,6 @@ std::string_view advice(const Report& report, const Finding& finding) {
   }
 }
 
-}  // namespace
-
 std::string share_text(double ns, double wall_ns) {
   return fmt::format("{} ({})", duration_text(ns), percent_text(ns / std::max(wall_ns, 1.0)));
 }
@@ -108,32 +118,27 @@ std::string saving_text(const Saving& saving, double wall_ns) {
 }
 
 Fix fix_of(const Finding& finding, double wall_ns) {
-  constexpr std::string_view kDealing = "Dealing that work out evenly";
-  if (finding.kind == Kind::kTurns) return {"Running it on all at once", finding.saving()};
-  if (finding.is_dealt_out()) return {kDealing, finding.saving(), true};
-  if (is_of_load(finding)) return {"Evening it out", finding.saving(), true};
-  if (!finding.dealt_out || finding.masked || can_work_vanish(finding))
-    return {"Fixing it", finding.saving()};
+  const Fix own = own_fix(finding);
+  if (own.keeps_the_work || !finding.dealt_out || finding.masked || can_work_vanish(finding))
+    return own;
   if (finding.dealt_out->most_ns < kLeastTold * wall_ns)
     return {"Doing without that work", finding.saving()};
   return {kDealing, *finding.dealt_out, true};
 }
 
 std::string advice_sentence(const Report& report, const Finding& finding) {
-  const std::string_view text = advice(report, finding);
+  const std::string_view text = advice_text(report, finding);
   return text.empty() ? "" : fmt::format(" Next, {}.", text);
 }
 
-std::string saving_sentence(const Report& report, const Finding& finding) {
+std::string saving_sentence(const Report& report, const Finding& finding, Length length) {
   if (finding.is_interference() && !finding.masked &&
       finding.saving().most_ns < kLeastTold * report.series.wall_ns)
     return "That probably cost the run next to nothing.";
-  std::string text = fmt::format("{} would probably save {}",
-                                 finding.kind == Kind::kTurns ? "Running it on all at once"
-                                 : finding.is_dealt_out()     ? "Dealing that work out evenly"
-                                 : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
-                                                                        : "Fixing it",
-                                 saving_text(report, finding.saving()));
+  const Fix fix =
+      length == Length::kBrief ? fix_of(finding, report.series.wall_ns) : own_fix(finding);
+  std::string text =
+      fmt::format("{} would probably save {}", fix.words, saving_text(report, fix.saving));
   const auto is_less = [&](const std::optional<Saving>& of, double share) {
     return of && of->ns < share * finding.lost_ns &&
            finding.lost_ns - of->ns >= kLeastTold * report.series.wall_ns;
@@ -141,7 +146,8 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
   const auto is_nothing = [&](const Saving& of) {
     return of.most_ns < kLeastTold * report.series.wall_ns;
   };
-  const bool dealt_less = is_less(finding.dealt_out, kDealtOutLess) && !finding.masked;
+  const bool dealt_less =
+      length == Length::kFull && is_less(finding.dealt_out, kDealtOutLess) && !finding.masked;
   if (dealt_less && !is_nothing(*finding.dealt_out))
     text += fmt::format(
         ", or {} if that work must be dealt out",

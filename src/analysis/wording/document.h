@@ -15,6 +15,9 @@ struct Table {
   std::vector<std::vector<std::string>> rows = {};
 };
 
+// A line that begins so is a command, which is never wrapped, so that it can be pasted.
+inline constexpr std::string_view kCommandMark = "Next: ";
+
 struct Section {
   std::string title;
   std::vector<std::string> lines = {};
@@ -30,7 +33,7 @@ struct Document {
 };
 
 std::string to_terminal(const Table& table);
-// Leaves out spare sections until the rest fit a screen, and then says so.
+// Leaves out spare sections until the rest fit a screen, and says how to get more.
 Document fit_to_screen(Document document, const Timeline& timeline);
 // Without its timeline.
 std::string to_terminal(const Section& section);

@@ -109,13 +109,13 @@ std::string to_terminal(const Table& table) {
 }
 
 Document fit_to_screen(Document document, const Timeline& timeline) {
-  for (bool is_whole = true;
-       std::ranges::count(to_terminal(document, &timeline), '\n') > kScreenLines;) {
+  const std::string more = "--top N gives the longer report.";
+  document.sections.push_back({"", {more}});
+  while (std::ranges::count(to_terminal(document, &timeline), '\n') > kScreenLines) {
     const auto spare = std::ranges::max_element(document.sections, {}, &Section::spare);
     if (spare->spare == 0) break;
     document.sections.erase(spare);
-    if (std::exchange(is_whole, false))
-      document.sections.push_back({"", {"Some tables did not fit the screen. --top N shows all."}});
+    document.sections.back().lines = {"Some tables did not fit the screen. " + more};
   }
   return document;
 }
@@ -123,7 +123,8 @@ Document fit_to_screen(Document document, const Timeline& timeline) {
 std::string to_terminal(const Section& section) {
   const std::string_view indent = section.bullets ? "  - " : section.title.empty() ? "" : "  ";
   std::string out = to_terminal(section.table);
-  for (const std::string& line : section.lines) out += wrapped(line, indent);
+  for (const std::string& line : section.lines)
+    out += line.starts_with(kCommandMark) ? line + "\n" : wrapped(line, indent);
   return out;
 }
 
