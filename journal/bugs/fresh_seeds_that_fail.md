@@ -21,6 +21,7 @@ A seed's run changes with the code, so these may not repeat.
 | `--segments` 873000133, `--timed` 874000194 | A death is dated 2.3 s late | The product. A host sealed its rings after an aggregator's steady clock had jumped. [Since mended](../clock-error.md) |
 | 872200321 | A run of 5.7 s is saved as 6.7 s | The product, with no jump. A host sealed its rings and left while the roots changed. [Since mended](../clock-error.md) |
 | `--segments` 873200857, `--rough` 871101101 | A run is too long by 6 s and by 2 s | The product. In each, a steady clock jumped and a host was given back. [Since mended](../clock-error.md) |
+| `--rough` 920000273 | A rank lost its last 96 steps to a death | The product. The run turned to ticks of 10 s just after a step that a death had cut short, and a gap before ticks lasts until one moment for all. Since mended: a whole step is saved in between |
 | `--segments` 910000239 | A gap is `ring_full` long after the faults | After an outage of 38 s, a root that was started by hand waited 16 s before it took a sealed rank's rows, probably for want of [proof that they are this run's](../proof-of-a-run.md). The rings, of 29 s there, overflowed further. The gap is marked |
 | `--segments` 910001125 | The run does not end | All rows were sealed before the first record, and one host's were never taken, probably for the same want. They stay on the stores, [for `close`](late_aggregators_never_find_a_sealed_run.md) |
 | `--counts` 875100922 | Equal steps were cut by the clock | Probably the checker: one rank hung, and the others were over half a ring ahead, which is when the run turns to ticks |

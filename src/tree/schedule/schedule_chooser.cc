@@ -88,11 +88,21 @@ Advice insist_on_steps(const Schedule& schedule, const Situation& at) {
   return {steps_from_here(schedule, at, steps + 1)};
 }
 
+bool has_next_step(const Situation& at) {
+  const wire::Progress& progress = at.progress;
+  return progress.silent() == 0 && !progress.pace().too_fast() && !at.owes_ticks &&
+         progress.dropped_until() <= at.settled &&
+         std::min(progress.complete(), progress.recorded()) > at.settled;
+}
+
 // Only the rings know where the settled steps end, and say so once they have freed them.
 Advice turn_to_ticks(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
   if (pace.has_released() && pace.released() < at.settled)
     return {.save_below = at.settled, .will_change = true};
+  // Straight after a gap they would lengthen it, by all that some processes are ahead.
+  if (at.saved_through < at.settled && has_next_step(at))
+    return {.save_below = at.settled + 1, .hurry = true, .will_change = true};
   return {ticks_from_here(schedule, at, pace.tick_level())};
 }
 

@@ -50,6 +50,18 @@ TEST_F(ScheduleChooserTest, TicksAfterAGapBeginLaterIfARingHasFreedTheirTimeWith
   EXPECT_FALSE(advise(ticks).change);
 }
 
+TEST_F(ScheduleChooserTest, TicksWaitForAWholeStepThatFollowsAGap) {
+  pace_.set_wants_clock(true);
+  at_.saved_through = 59;
+  progress_.set_complete(70);
+  progress_.set_recorded(90);
+  EXPECT_FALSE(advise().change);
+  EXPECT_EQ(advise().save_below, 61);
+  at_.saved_through = at_.settled = 61;
+  pace_.set_released(61);
+  EXPECT_EQ(advise().change.value().begin, (Mark{61, 0}));
+}
+
 TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
   pace_.set_too_fast(true);
   pace_.set_released(0);
