@@ -79,7 +79,7 @@ def play(script, args, free_cores, is_last_try=False):
     expected = {} if args.control else open_bugs()
     verdict = verdict_of(status, output, name_of(script) in expected, is_last_try or expected.get(name_of(script)))
     if status == 0 and verdict == "FAILED":
-        output += "\nIts bug did not show. If that is mended, take it off open.txt and the README's known issues."
+        output += "\nIts bug did not show. If that is mended, take it off open.txt and docs/known-issues.md."
     said = output.strip().splitlines()[-(15 if verdict == "FAILED" else 1):]
     print(f"{verdict:7} {name_of(script)} ({time.monotonic() - began:.0f} s): "
           + "\n        ".join(line[:240] for line in said), flush=True)
