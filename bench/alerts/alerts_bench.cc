@@ -8,15 +8,27 @@
 
 #include "model/quantile.h"
 #include "model/sequences.h"
+#include "model/text.h"
 #include "program.h"
 #include "query/alerts.h"
 
 namespace laggard::tree {
 namespace {
 
-enum class Trouble { kHang, kSlowJob, kSlowVictims };
+struct Trouble {
+  enum Kind { kHang, kSlowJob, kSlowVictims };
 
-constexpr float kSlowdown = 0.1F;
+  Kind kind = kHang;
+  float share = 0;  // By which the job's steps grow, or the victims' work.
+
+  net::Time allowed() const { return kind == kHang ? 15s : 60s; }
+  std::string name() const {
+    if (kind == kHang) return "hang";
+    return fmt::format("{} {:.3g}% slower", kind == kSlowJob ? "job" : "victims", 100 * share);
+  }
+};
+
+constexpr double kWantedShare = 0.95;
 constexpr net::Time kHealthyRun = 1h;
 
 struct Options {
@@ -24,6 +36,7 @@ struct Options {
   uint64_t seed = 1;
   uint64_t cases = 100;
   uint64_t hours = 100;
+  bool finds_least = false;
   bool verbose = false;
 };
 
@@ -40,39 +53,55 @@ void run_healthy(Program& program, net::Time length) {
 }
 
 // The seconds until an alert of the right kind that names only the right ranks, if one comes within
-// four times `limit`.
-std::optional<double> time_alert(const Conditions& conditions, Trouble trouble, net::Time limit,
-                                 uint64_t seed) {
-  Program program(conditions, seed);
+// twice the time allowed.
+std::optional<double> time_alert(const Options& options, const Trouble& trouble, uint64_t seed) {
+  Program program(options.conditions, seed);
   run_healthy(program, std::chrono::round<net::Time>(program.uniform(20, 600) * 1s));
-  const net::Time begin = program.job.now();
+  const net::Time begin = program.job.now(), end = begin + 2 * trouble.allowed();
   const int earlier = program.job.alerts().size();
   RankRange culprits = program.victims();
-  if (trouble == Trouble::kHang) {
-    culprits = {program.hang(4 * limit), 1};
+  if (trouble.kind == Trouble::kHang) {
+    culprits = {program.hang(end - begin), 1};
   } else {
-    trouble == Trouble::kSlowJob ? program.slow_job(kSlowdown) : program.slow_victims(kSlowdown);
-    while (program.job.now() < begin + 4 * limit && program.job.alerts().size() == earlier)
-      program.step();
+    trouble.kind == Trouble::kSlowJob ? program.slow_job(trouble.share)
+                                      : program.slow_victims(trouble.share);
+    while (program.job.now() < end && program.job.alerts().size() == earlier) program.step();
   }
-  if (program.job.alerts().size() == earlier) return std::nullopt;
-  const format::Alert& alert = program.job.alerts()[earlier];
-  if ((alert.kind() == format::Alert::HANG) != (trouble == Trouble::kHang) ||
-      !without(format::ranks_of(alert), {culprits}).empty())
-    return std::nullopt;
-  return (WatchedJob::time_of(alert.raised_unix_ms()) - begin) / 1.0s;
+  const format::Alert* alert =
+      program.job.alerts().size() > earlier ? &program.job.alerts()[earlier] : nullptr;
+  std::optional<double> delay;
+  if (alert && (alert->kind() == format::Alert::HANG) == (trouble.kind == Trouble::kHang) &&
+      without(format::ranks_of(*alert), {culprits}).empty())
+    delay = (WatchedJob::time_of(alert->raised_unix_ms()) - begin) / 1.0s;
+  if (options.verbose && (!delay || *delay * 1s > trouble.allowed())) {
+    fmt::print("seed {}: ranks {}, {}: {}\n", seed, to_text(std::vector{culprits}),
+               program.description(), alert ? query::alert_text(*alert) : "not told");
+  }
+  return delay;
 }
 
-void plant(const Options& options, Trouble trouble, const char* name, net::Time limit) {
+// Returns the share of the cases that were told in time.
+double plant(const Options& options, const Trouble& trouble) {
   std::vector<std::optional<double>> delays(options.cases);
   tbb::parallel_for(uint64_t{0}, options.cases, [&](uint64_t index) {
-    delays[index] = time_alert(options.conditions, trouble, limit, options.seed + index);
+    delays[index] = time_alert(options, trouble, options.seed + index);
   });
   std::erase(delays, std::nullopt);
   const std::vector<double> told = mapped(delays, [](auto delay) { return *delay; });
-  fmt::print("{:<18} {:>3} of {} within {} s; {:>3} told at all, median {:.1f} s, worst {:.1f} s\n",
-             name, std::ranges::count_if(told, [&](double delay) { return delay * 1s <= limit; }),
-             options.cases, limit / 1s, told.size(), quantile(told, 0.5), quantile(told, 1));
+  const auto in_time =
+      std::ranges::count_if(told, [&](double delay) { return delay * 1s <= trouble.allowed(); });
+  fmt::print("{:<20} {:>3} of {} within {} s; {:>3} told at all, median {:.1f} s, worst {:.1f} s\n",
+             trouble.name(), in_time, options.cases, trouble.allowed() / 1s, told.size(),
+             quantile(told, 0.5), quantile(told, 1));
+  std::fflush(stdout);
+  return static_cast<double>(in_time) / static_cast<double>(options.cases);
+}
+
+// With --least, it goes on with ever larger ones until enough are told.
+void plant_slowdowns(const Options& options, Trouble::Kind kind) {
+  for (const float share : {0.1F, 0.125F, 0.15F, 0.2F, 0.3F, 0.4F, 0.5F, 0.75F, 1.0F, 1.5F, 2.0F}) {
+    if (plant(options, {kind, share}) >= kWantedShare || !options.finds_least) return;
+  }
 }
 
 void count_false_alerts(const Options& options) {
@@ -83,10 +112,11 @@ void count_false_alerts(const Options& options) {
     run_healthy(program, kHealthyRun);
     for (const format::Alert& alert : program.job.alerts()) {
       ++(alert.kind() == format::Alert::HANG ? hangs : slowdowns);
-      if (options.verbose) fmt::print("seed {}: {}\n", seed, query::alert_story(alert));
+      if (options.verbose)
+        fmt::print("seed {}: {}: {}\n", seed, program.description(), query::alert_story(alert));
     }
   });
-  fmt::print("{:<18} {} hangs and {} slowdowns in {} hours\n", "healthy", hangs.load(),
+  fmt::print("{:<20} {} hangs and {} slowdowns in {} hours\n", "healthy", hangs.load(),
              slowdowns.load(), options.hours);
 }
 
@@ -107,7 +137,8 @@ int run(int argc, char** argv) {
   app.add_option("--seed", options.seed, "The first");
   app.add_option("--cases", options.cases, "Of each trouble [100]");
   app.add_option("--hours", options.hours, "Of healthy runs [100]");
-  app.add_flag("--verbose", options.verbose, "Print each false alert");
+  app.add_flag("--least", options.finds_least, "Find the least slowdown that is told in 95%");
+  app.add_flag("--verbose", options.verbose, "Print each miss and each false alert");
   CLI11_PARSE(app, argc, argv);
   shape.ranks_a_host = std::min(shape.ranks / 2, 32U);
   std::optional<MeasuredNoise> measured;
@@ -115,9 +146,9 @@ int run(int argc, char** argv) {
     options.conditions.measured = &measured.emplace(noise_file, wait_regions, reach);
 
   if (options.cases > 0) {
-    plant(options, Trouble::kHang, "hang", 15s);
-    plant(options, Trouble::kSlowJob, "job 10% slower", 60s);
-    plant(options, Trouble::kSlowVictims, "victims 10% slower", 60s);
+    plant(options, {Trouble::kHang});
+    plant_slowdowns(options, Trouble::kSlowJob);
+    plant_slowdowns(options, Trouble::kSlowVictims);
   }
   count_false_alerts(options);
   return 0;

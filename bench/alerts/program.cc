@@ -1,5 +1,7 @@
 #include "program.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "import/replay.h"
@@ -59,6 +61,11 @@ Program::Program(const Conditions& conditions, uint64_t seed)
   const uint32_t count = random_() % 2 == 0 ? 1 : conditions.shape.ranks_a_host;
   victims_ = {static_cast<uint32_t>(random_() % (loads_.size() / count)) * count, count};
   regrid(0);
+}
+
+std::string Program::description() const {
+  return fmt::format("{} steps of {:.2f} s, with a regrid every {}", steps_, step_seconds_,
+                     regrid_every_);
 }
 
 void Program::regrid(float kept) {

@@ -45,6 +45,9 @@ class Program {
   void slow_victims(float share) { slowness_ = share; }
   void slow_job(float share);
 
+  // Its pace, its regrids and how long it has run.
+  std::string description() const;
+
   WatchedJob job;
   double uniform(double from, double to) {
     return from + (to - from) * static_cast<double>(random_() >> 11) * 0x1p-53;

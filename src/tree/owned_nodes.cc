@@ -4,6 +4,7 @@
 
 #include "format/manifest.h"
 #include "tree/alerts/symptoms.h"
+#include "tree/alerts/tile_watch.h"
 #include "tree/census/whereabouts.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
@@ -109,7 +110,7 @@ net::Time OwnedNodes::roll_call_at() const {
 // Processes that wait for room are no real run.
 void OwnedNodes::keep_watch(OwnedNode& owned) {
   if (!alerts_ || !owned.tile || !owned.tile->lives().may_drop()) return;
-  if (!owned.watch) owned.watch.emplace(owned.tile->ranks());
+  if (!owned.watch) owned.watch = std::make_shared<TileWatch>(owned.tile->ranks(), tiling_.tiles());
   owned.watch->read(*owned.tile, roll_call_at());
 }
 

@@ -4,11 +4,12 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "tree/alerts/tile_watch.h"
+#include "format/alerts.h"
 #include "tree/leaf/spare_tiles.h"
 #include "tree/leaf/tile_answers.h"
 #include "tree/leaf/tile_buffer.h"
@@ -17,6 +18,8 @@
 #include "tree/wire/plan.h"
 
 namespace laggard::tree {
+
+class TileWatch;
 
 // What nodes need from their aggregator.
 class Outbox {
@@ -86,7 +89,7 @@ class OwnedNodes {
   struct OwnedNode {
     std::optional<TileBuffer> tile;  // Of a leaf, as are the next two.
     TileAnswers answers;
-    std::optional<TileWatch> watch;
+    std::shared_ptr<TileWatch> watch;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
     bool has_silent_ranks = false;

@@ -41,7 +41,7 @@ WatchedJob::WatchedJob(const Shape& shape)
         std::make_shared<std::string>(fmt::format("n{}", rank / shape.ranks_a_host));
   }
   for (uint32_t tile = 0; tile < tiling_.tiles(); ++tile)
-    tiles_.emplace_back(tiling_.ranks_of({0, tile}));
+    tiles_.emplace_back(tiling_.ranks_of({0, tile}), tiling_.tiles());
 }
 
 std::span<const HeardProcess> WatchedJob::processes_of(size_t tile) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <limits>
 
 #include "model/quantile.h"
 #include "model/sequences.h"
@@ -16,11 +17,14 @@ namespace {
 // for the spans' own length.
 constexpr net::Time kWindow = 42s;
 constexpr net::Time kRecoveryWindow = 15s;
-// In so many of that window's spans, the slowest must be nearer its new level than its old one.
+// In so many of that window's spans, they must be nearer their new level than their old one.
 constexpr float kSlowShare = 0.85F;
 // Where steps are long, one or two of them are still only a straggler.
 constexpr size_t kLeastSpans = 3;
 constexpr size_t kMostSpans = 48;
+// Stalls only ever add time, so a rank's lower levels vary less than its middle ones.
+constexpr float kLowestKept = 0.1F;
+constexpr float kHighestKept = 0.6F;
 // So that a rise of a tenth is found in spite of some noise.
 constexpr float kLeastRise = 0.065F;
 // Ranks whose rise is this share of the largest are named with it.
@@ -37,9 +41,20 @@ constexpr float kMargin = 1.1F;
 // and so many standard deviations of the other ranks' rises, now and at restless moments.
 constexpr float kSpreads = 2.5F;
 constexpr double kRestless = 0.9;
-// Those two are raised by this times the spread, over the cube root of the rises that have been
-// seen. In a small and restless job, one rank is often alone in drawing a heavy load.
-constexpr float kDoubt = 90;
+// Those two are raised by this times the spread, up to a limit, over the square root of the rises
+// that have been seen. In a small and restless job, one rank is often alone in drawing a heavy
+// load.
+constexpr float kDoubt = 200;
+constexpr float kMostDoubt = 8;
+// Scattered ranks can be picked in many more ways than neighbours, so each stretch of them adds as
+// much doubt again, up to so many.
+constexpr size_t kMostStretches = 3;
+// A job's first regrids may well move as much load as its ranks differ by. So a rise must be so
+// many times that. This bar has fallen to a half once so many rises have been seen.
+constexpr float kInequalities = 4;
+constexpr float kFewRises = 50;
+// Normal noise must not reach the rise on any rank of the job in about so many moments.
+constexpr float kRareMoments = 2000;
 
 // Sorts each rank's values across the lines, by Batcher's merge exchange. That treats all ranks
 // alike, and so runs on vectors. A sort for each rank was most of a leaf's work on alerts.
@@ -92,6 +107,11 @@ struct SlowRanks::Change {
     }
     return count < 2 ? 0 : std::sqrt(std::max(squares - sum * sum / count, 0.0F) / (count - 1));
   }
+  // How far the levels before lay from their mean.
+  float inequality() const {
+    const auto distance = [](const Rank& of) { return std::abs(of.before - 1); };
+    return sum_of(ranks, distance) / static_cast<float>(ranks.size());
+  }
   float largest_rise() const { return std::ranges::max(ranks, {}, &Rank::rise).rise; }
 };
 
@@ -107,18 +127,21 @@ size_t SlowRanks::spans_lasting(net::Time length) const {
   return 0;
 }
 
-// The mean of the middle half of each rank's levels. Zero if it lacks over a quarter of them.
+// The mean of some of each rank's lower levels. Zero if it lacks many.
 std::vector<float> SlowRanks::levels_in(size_t first_span, size_t end_span) const {
+  constexpr float kLacking = std::numeric_limits<float>::infinity();
   auto lines = mapped(indexes(first_span, end_span), [&](size_t of) { return spans_[of].levels; });
+  for (std::vector<float>& line : lines) std::ranges::replace(line, 0, kLacking);
   sort_across(lines);
-  const auto middle =
-      std::span(lines).subspan(lines.size() / 4, lines.size() - lines.size() / 4 * 2);
+  const auto count = static_cast<float>(lines.size());
+  const auto kept = indexes(static_cast<size_t>(kLowestKept * count),
+                            static_cast<size_t>(std::ceil(kHighestKept * count)));
   std::vector<float> means(spans_.back().levels.size());
-  for (const std::vector<float>& line : middle) {
-    for (size_t place = 0; place < means.size(); ++place) means[place] += line[place];
+  for (const size_t line : kept) {
+    for (size_t place = 0; place < means.size(); ++place)
+      means[place] += lines[line][place] / static_cast<float>(kept.size());
   }
-  for (size_t place = 0; place < means.size() && !middle.empty(); ++place)
-    means[place] = middle[0][place] > 0 ? means[place] / static_cast<float>(middle.size()) : 0;
+  std::ranges::replace(means, kLacking, 0);
   return means;
 }
 
@@ -185,7 +208,7 @@ std::optional<SlowRanks::Change> SlowRanks::change_at(size_t onset, size_t spans
   return change;
 }
 
-std::vector<uint32_t> SlowRanks::risen(const Change& change, const Scale& scale) {
+std::vector<uint32_t> SlowRanks::risen(const Change& change, const Scale& scale) const {
   const float most = change.largest_rise();
   if (most < kLeastRise) return {};
   const auto slow =
@@ -197,20 +220,43 @@ std::vector<uint32_t> SlowRanks::risen(const Change& change, const Scale& scale)
     return quantile(mapped(indexes(earlier), [&](size_t at) { return scale.unrest[at].*figure; }),
                     share);
   };
-  const float spread =
-      std::max(change.spread_below(kAlike * most), usual(&Unrest::spread, kRestless));
+  const float spread_now = change.spread_below(kAlike * most);
+  const float spread = std::max(spread_now, usual(&Unrest::spread, kRestless));
   // Moments that are less than a window apart show the same changes.
   constexpr size_t kSpansInAWindow = 16;
   const size_t peers = change.ranks.size() - slow.size();
   const size_t seen = peers + change.ranks.size() * earlier / kSpansInAWindow;
-  const float bar = (1 + kDoubt * spread / std::cbrt(static_cast<float>(seen))) *
-                    std::max(kSpreads * spread, kMargin * usual(&Unrest::largest_rise, 1));
+  const auto is_apart = [&](size_t at) { return slow[at].place != slow[at - 1].place + 1; };
+  const size_t stretches = 1 + filtered(indexes(1, slow.size()), is_apart).size();
+  const float doubt = std::min(kDoubt * spread, kMostDoubt) *
+                      static_cast<float>(std::min(stretches, kMostStretches)) /
+                      std::sqrt(static_cast<float>(seen));
+  const float draws = kRareMoments * static_cast<float>(tiles_ * change.ranks.size());
+  const float bar = std::max(
+      {(1 + doubt) * std::max(kSpreads * spread, kMargin * usual(&Unrest::largest_rise, 1)),
+       std::sqrt(2 * std::log(draws)) * spread_now,
+       kInequalities * change.inequality() * kFewRises / (kFewRises + static_cast<float>(seen))});
   const float theirs = sum_of(slow, &Change::Rank::rise);
   const float others = sum_of(change.ranks, &Change::Rank::rise) - theirs;
   if (peers == 0 || theirs / static_cast<float>(slow.size()) - others / static_cast<float>(peers) <
                         std::max(bar, kLeastRise))
     return {};
   return mapped(slow, &Change::Rank::place);
+}
+
+std::vector<float> SlowRanks::course_of(std::span<const uint32_t> places,
+                                        const Change& whole) const {
+  std::vector<uint8_t> is_theirs(spans_.back().levels.size());
+  for (const uint32_t place : places) is_theirs[place] = 1;
+  return mapped(spans_, [&](const Span& span) {
+    std::array<float, 2> now{}, before{};
+    for (const Change::Rank& rank : whole.ranks) {
+      if (span.levels[rank.place] == 0) continue;
+      now.at(is_theirs[rank.place]) += span.levels[rank.place];
+      before.at(is_theirs[rank.place]) += rank.before;
+    }
+    return now[0] > 0 && now[1] > 0 ? now[1] / before[1] / (now[0] / before[0]) : 0;
+  });
 }
 
 std::optional<SlowRanks::Finding> SlowRanks::judge(std::vector<uint32_t> places,
@@ -222,8 +268,12 @@ std::optional<SlowRanks::Finding> SlowRanks::judge(std::vector<uint32_t> places,
       leader.after / whole.typical < (1 + kLeastLoss) * was_slowest)
     return std::nullopt;
 
-  const float halfway = (leader.before + leader.after) / 2;
-  const auto is_slow = [&](size_t span) { return spans_[span].levels[leader.place] > halfway; };
+  const std::vector<float> course = course_of(places, whole);
+  const auto usual_in = [&](size_t first, size_t end) {
+    return quantile(std::vector(&course[first], &course[end - 1] + 1), 0.5);
+  };
+  const float halfway = (usual_in(0, whole.onset) + usual_in(whole.onset + 1, spans_.size())) / 2;
+  const auto is_slow = [&](size_t span) { return course[span] > halfway; };
   const std::vector<size_t> slow_spans = filtered(indexes(whole.onset + 1, spans_.size()), is_slow);
   if (static_cast<float>(slow_spans.size()) < kSlowShare * static_cast<float>(whole.spans) ||
       slow_spans.back() + 2 < spans_.size())
@@ -233,15 +283,17 @@ std::optional<SlowRanks::Finding> SlowRanks::judge(std::vector<uint32_t> places,
   // grown. Ticks do not, since the slowest rank always fills them, so there the waiting must grow.
   // And a rank that has been waiting for slower ones must do more than return to an earlier level.
   const auto work_in = [&](size_t first, size_t end) {
-    return quantile(mapped(indexes(first, end), [&](size_t of) { return spans_[of].mean_work; }),
-                    0.5);
+    const auto work = [&](size_t of) {
+      return spans_[of].mean_work * spans_[of].levels[leader.place];
+    };
+    return quantile(mapped(indexes(first, end), work), 0.5);
   };
   const double work_before = work_in(0, whole.onset);
   const double work_after = work_in(whole.onset + 1, spans_.size());
   const bool has_returned =
       leader.before < 1 - kLeastLoss && leader.after < (1 + kLeastLoss) * peaks_[leader.place];
   if (work_before > 0 && work_after > 0
-          ? leader.after * work_after < (1 + leader.rise / 2) * leader.before * work_before
+          ? work_after < (1 + leader.rise / 2) * work_before
           : leader.after < (1 + kLeastLoss / 2) * was_slowest || has_returned)
     return std::nullopt;
 
@@ -273,7 +325,8 @@ void SlowRanks::follow_parts(std::span<const float> parts) {
 uint32_t SlowRanks::region_of(uint32_t place) const {
   const size_t ranks = spans_.back().levels.size();
   const auto growth = mapped(indexes(recent_parts_.size() / ranks), [&](size_t region) {
-    return recent_parts_[region * ranks + place] - usual_parts_[region * ranks + place];
+    const size_t at = region * ranks + place;
+    return std::pair(recent_parts_[at] > 0, recent_parts_[at] - usual_parts_[at]);
   });
   return std::ranges::max_element(growth) - growth.begin();
 }
@@ -288,17 +341,19 @@ bool SlowRanks::have_most_risen(std::span<const uint32_t> places) const {
 }
 
 void SlowRanks::forget_slowdown() {
-  // The first half of that window may still be of the slowdown.
-  const size_t kept = spans_lasting(kRecoveryWindow) / 2;
-  spans_.erase(spans_.begin(), spans_.end() - static_cast<ptrdiff_t>(kept));
+  spans_.clear();
   peaks_.clear();
 }
 
 bool SlowRanks::has_recovered(std::span<const uint32_t> places, float level) const {
   const size_t window = spans_lasting(kRecoveryWindow);
   if (window == 0) return false;
-  const float latest = mean_level_in(places, spans_.size() - window, spans_.size());
-  return latest > 0 && latest < level;
+  const auto is_below = [&](size_t span) {
+    const float own = mean_level_in(places, span, span + 1);
+    return own > 0 && own < level;
+  };
+  return 4 * filtered(indexes(spans_.size() - window, spans_.size()), is_below).size() >=
+         3 * window;
 }
 
 }  // namespace laggard::tree

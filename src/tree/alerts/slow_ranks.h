@@ -37,6 +37,9 @@ class SlowRanks {
     float recovery_level = 0;
   };
 
+  // The more `tiles` a job has, the more chances noise gets to look like a slowdown.
+  explicit SlowRanks(uint32_t tiles) : tiles_(tiles) {}
+
   // `parts` divides each level by region: for each place in the ranks' tables, a value for each.
   std::optional<Finding> take(Span span, std::span<const float> parts);
   // Whether most of those ranks have risen a little, as all do if their host has turned slow.
@@ -67,12 +70,15 @@ class SlowRanks {
   float mean_level_in(std::span<const uint32_t> places, size_t first_span, size_t end_span) const;
   std::optional<Change> change_at(size_t onset, size_t spans) const;
   // The places whose rise stands out. Often none.
-  static std::vector<uint32_t> risen(const Change& change, const Scale& scale);
+  std::vector<uint32_t> risen(const Change& change, const Scale& scale) const;
+  // For each span: by what factor those ranks have outgrown the others since before the change.
+  std::vector<float> course_of(std::span<const uint32_t> places, const Change& whole) const;
   // Empty unless those have stayed slow, and hold up the others.
   std::optional<Finding> judge(std::vector<uint32_t> places, const Change& whole) const;
   void follow_parts(std::span<const float> parts);
   uint32_t region_of(uint32_t place) const;
 
+  uint32_t tiles_;
   std::deque<Span> spans_;
   uint64_t spans_taken_ = 0;
   std::array<Scale, 3> scales_ = {{{SIZE_MAX / 2}, {4}, {1}}};

@@ -40,7 +40,8 @@ net::Time length_of(const RowRun& run, const HeardProcess& process) {
 
 }  // namespace
 
-TileWatch::TileWatch(RankRange ranks) : ranks_(ranks), stays_(ranks), rows_read_(ranks.count) {
+TileWatch::TileWatch(RankRange ranks, uint32_t tiles)
+    : ranks_(ranks), tiles_(tiles), stays_(ranks), rows_read_(ranks.count) {
   // An odd stride, so that they are not all the first ranks of their hosts.
   const uint32_t stride = ranks.count / kSampledRanks | 1;
   for (uint32_t place = 0; place < ranks.count; place += stride) samples_[place];
@@ -171,7 +172,7 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
   if (ticks_read_ == 0s) span_.mean_work = mean / static_cast<float>(steps_read_);
 
   if (hosts_.follow(processes)) {
-    for (Phase& phase : phases_) phase.slow_hosts = {};
+    for (Phase& phase : phases_) phase.slow_hosts = SlowRanks(tiles_);
   }
   Phase& phase = phase_of(parts, processes);
   // In ticks, its first span also holds the end of what came before.
@@ -224,7 +225,7 @@ TileWatch::Phase& TileWatch::phase_of(std::span<const float> parts,
   const auto closest = std::ranges::max_element(phases_, {}, common);
   if (closest == phases_.end() || (!mix.empty() && common(*closest) < 0.5)) {
     if (phases_.size() == kMostPhases) phases_.pop_back();
-    return phases_.emplace_front(Phase{std::move(mix)});
+    return phases_.emplace_front(Phase{std::move(mix), SlowRanks(tiles_), SlowRanks(tiles_)});
   }
   for (auto& [key, share] : closest->mix) share *= 1 - kDrift;
   for (const auto& [key, share] : mix) closest->mix[key] += kDrift * share;

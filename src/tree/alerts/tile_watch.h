@@ -18,7 +18,8 @@ namespace laggard::tree {
 
 class TileWatch {
  public:
-  explicit TileWatch(RankRange ranks);
+  // Of one of a job's `tiles`.
+  TileWatch(RankRange ranks, uint32_t tiles);
 
   // Takes the steps that have become whole. Call it before any are released.
   void read(const TileBuffer& tile, net::Time roll_call_at);
@@ -37,8 +38,8 @@ class TileWatch {
   // its own, and must not be held against that of the main loop.
   struct Phase {
     Mix mix;
-    SlowRanks slow_ranks{};
-    SlowRanks slow_hosts{};
+    SlowRanks slow_ranks;
+    SlowRanks slow_hosts;
     bool is_new = true;
     bool is_recovering = false;  // A slowdown has ended since its last span.
   };
@@ -51,6 +52,7 @@ class TileWatch {
   net::Time usual_step() const;
 
   RankRange ranks_;
+  uint32_t tiles_;
   Schedule schedule_;
   uint64_t next_step_ = 0;
   net::Time elapsed_{};     // The sum of the lengths of all steps so far.
