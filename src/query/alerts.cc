@@ -38,13 +38,32 @@ Json text_or_null(const std::string& bytes) {
   return bytes.empty() ? Json() : Json(valid_utf8(bytes));
 }
 
+// A recovery is not saved if the budget has no room, or if the trace is completed from kept rows.
+bool lasted_to_the_end(const Trace& trace, const Alert& hang) {
+  // A batch system lets stopped ranks go on, and then takes some seconds to end them.
+  constexpr int64_t kTeardownMs = 10'000;
+  if (trace.block_count() == 0 || (hang.has_step() && trace.steps() <= hang.step() + 1))
+    return true;
+  const int64_t end_ms = trace.block(trace.block_count() - 1).times.back().end_unix_ms +
+                         (trace.length_ns() - trace.elapsed_ns()) / 1'000'000;
+  const int64_t after_ms = end_ms - hang.raised_unix_ms() - kTeardownMs;
+  const auto has_stayed = [&](const Whereabouts& some) { return some.longest_ms >= after_ms; };
+  return after_ms <= 0 || std::ranges::any_of(trace.whereabouts(), has_stayed);
+}
+
 }  // namespace
 
 const Alert* last_hang(const Trace& trace) {
   const auto hang = std::ranges::find_if(trace.alerts(), [](const Alert& alert) {
     return alert.kind() == Alert::HANG && format::is_open(alert);
   });
-  return trace.ended() && hang != trace.alerts().end() ? &*hang : nullptr;
+  return trace.ended() && hang != trace.alerts().end() && lasted_to_the_end(trace, *hang) ? &*hang
+                                                                                          : nullptr;
+}
+
+bool is_of_stopped_ranks(const Alert& alert) {
+  return !alert.whereabouts().empty() &&
+         alert.whereabouts(0).state() == format::Whereabouts::STOPPED;
 }
 
 const char* kind_name(const Alert& alert) {

@@ -12,8 +12,10 @@ namespace laggard::query {
 
 class Trace;
 
-// The hang that was still open when the run ended. Null if there was none.
+// The hang that lasted until the run ended. Null if there was none.
 const format::Alert* last_hang(const Trace& trace);
+// Whether a signal or a debugger had stopped the ranks that a hang waits for.
+bool is_of_stopped_ranks(const format::Alert& alert);
 
 // "hang" or "slowdown"
 const char* kind_name(const format::Alert& alert);

@@ -34,7 +34,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile && cut_anew.contains(node)) owned.tile->recall_last_words(cut_anew[node]);
-    keep_watch(owned);
+    keep_watch(node, owned);
     if (owned.tile) owned.tile->release(plan_.released());
     if (owned.tile && plan_.wire().has_opening()) owned.tile->admit_only(plan_.wire().opening());
     owned.answers.forget_steps_below(plan_.released());
@@ -108,10 +108,15 @@ net::Time OwnedNodes::roll_call_at() const {
 }
 
 // Processes that wait for room are no real run.
-void OwnedNodes::keep_watch(OwnedNode& owned) {
+void OwnedNodes::keep_watch(TreeNode node, OwnedNode& owned) {
   if (!alerts_ || !owned.tile || !owned.tile->lives().may_drop()) return;
   if (!owned.watch) owned.watch = std::make_shared<TileWatch>(owned.tile->ranks(), tiling_.tiles());
-  owned.watch->read(*owned.tile, roll_call_at());
+  // A program that marks no steps has no other rows in its first two minutes.
+  const auto has_no_step = [](const HeardProcess& process) { return process.recorded == 0; };
+  const TileBuffer* const standby = spares_.standby(node.index, plan_);
+  const bool stands_by =
+      standby && std::ranges::all_of(owned.tile->lives().processes(), has_no_step);
+  owned.watch->read(stands_by ? *standby : *owned.tile, roll_call_at());
 }
 
 wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
@@ -198,7 +203,7 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
     join_symptoms(*progress.mutable_symptoms(), child.progress.symptoms());
   }
   // A block waits for a milestone, so rows are not read then.
-  if (is_wave) keep_watch(owned);
+  if (is_wave) keep_watch(node, owned);
   if (owned.watch) {
     *progress.mutable_symptoms() =
         owned.watch->symptoms(owned.tile->lives().processes(), *alerts_, io_.now(), roll_call_at());

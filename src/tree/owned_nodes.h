@@ -108,7 +108,7 @@ class OwnedNodes {
   net::Time awake_after(net::Time time) const;
   net::Time roll_call_at() const;
   // Lets a leaf's watch read its new rows.
-  void keep_watch(OwnedNode& owned);
+  void keep_watch(TreeNode node, OwnedNode& owned);
   Child* find_child(TreeNode node);
   wire::Progress progress_of(const OwnedNode& owned) const;
   void report(TreeNode node, OwnedNode& owned, bool is_wave);

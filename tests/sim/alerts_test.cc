@@ -22,6 +22,7 @@ struct Trouble {
   Time length{};
   Time culprits_work{};  // In each step meanwhile.
   size_t region = kIce;  // The other one is in no ordinary step, like a checkpoint.
+  bool marks_steps = true;
 };
 constexpr Trouble kHang = {40s, 40s};
 constexpr Trouble kCheckpoint = {40s, 40s, kAddedRegion};
@@ -45,8 +46,11 @@ struct TroubledJob {
     made.settings.tile_ranks = 4;
     if (rests) made.settings.least_resting_ranks = 1;
     made.phases = {{Phase::Gait::kHang, kTroubleAt + trouble.length + 60s}};
-    made.adapt = [by_clock](Program& program) {
-      for (Part& part : program.parts) part.windows = by_clock ? Windows::kClock : Windows::kAuto;
+    made.adapt = [by_clock, marks_steps = trouble.marks_steps](Program& program) {
+      for (Part& part : program.parts) {
+        part.windows = by_clock ? Windows::kClock : Windows::kAuto;
+        if (!marks_steps) part.first_step_seconds = 120;
+      }
     };
     return made;
   }
@@ -57,7 +61,7 @@ struct TroubledJob {
     for (Process& process : job.application.processes()) {
       if (!process.runs()) return;
       const bool is_culprit = is_troubled && process.rank == kCulprit;
-      process.end_step();
+      if (trouble.marks_steps) process.end_step();
       process.enter(is_culprit ? trouble.region : kIce);
       world.after(is_culprit ? trouble.culprits_work : kWork, [&process] {
         if (process.runs()) process.enter(kWaitRegion);
@@ -127,6 +131,15 @@ TEST_P(JobAlerts, AreToldInTime) {
     TroubledJob slow(seed, GetParam(), kSlowdown);
     EXPECT_THAT(slow.finish(), ElementsAre("slowdown", "recovered")) << seed;
     EXPECT_LT(slow.delay / 1ms, 60'000) << seed;
+  }
+}
+
+// Its run turns to ticks only after two minutes.
+TEST(JobAlert, OfAHangIsToldInTimeWhileAFirstStepIsAwaited) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    TroubledJob hung(seed, /*by_clock=*/false, {40s, 40s, kIce, /*marks_steps=*/false});
+    EXPECT_THAT(hung.finish(), ElementsAre("hang", "recovered")) << seed;
+    EXPECT_LT(hung.delay / 1ms, 15'000) << seed;
   }
 }
 

@@ -86,6 +86,7 @@ Read hung_for(uint32_t seconds, int64_t step_ns) {
   format::Alert alert;
   alert.set_kind(format::Alert::HANG);
   alert.set_count(1);
+  alert.set_step(100);
   for (const uint32_t number : {3, 1}) alert.add_ranks(number);  // Rank 3 alone.
   const int64_t ms = seconds * int64_t{1000};
   Whereabouts all = {.ranks = {{0, 16}}, .count = 16, .region = "solve"};

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "format/process_facts.h"
+#include "query/alerts.h"
 #include "query/selection.h"
 #include "query/whereabouts.h"
 
@@ -162,6 +164,24 @@ Places with_polls(const query::Trace& trace, double after_ns, Places all) {
   return all;
 }
 
+// A batch system wakes a stopped rank before it ends the job, and the last places then show no
+// hang. These are the ones of an alert that came after the last step, with the time to the run's
+// end.
+Places places_in_alert(const query::Trace& trace, const Series& series) {
+  const format::Alert* hang = query::last_hang(trace);
+  const uint64_t end = series.moments.back().steps.end();
+  if (!hang || hang->are_unheard() || !hang->has_step() || hang->step() < end) return {};
+  const int64_t began_ms =
+      std::max<int64_t>(hang->since_unix_ms() - trace.time_of(end - 1).end_unix_ms, 0);
+  const auto after_ms = static_cast<int64_t>(time_after_steps_ns(trace, series, {})) / kNsPerMs;
+  return mapped(hang->whereabouts(), [&](const format::Whereabouts& told) {
+    Whereabouts some = format::from_message(told, trace.ranks());
+    some.shortest_ms = some.longest_ms =
+        std::max(hang->raised_unix_ms() - hang->since_unix_ms(), after_ms - began_ms);
+    return some;
+  });
+}
+
 // That of most of the ranks.
 std::optional<size_t> column_of(const query::Trace& trace, const Places& places) {
   if (places.empty()) return std::nullopt;
@@ -230,14 +250,18 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
                                                     std::optional<size_t> group) {
   if (!reaches_the_end(trace, series) || series.in_ticks()) return std::nullopt;
   if (have_finished(trace, ranks_in(trace, group))) return std::nullopt;
-  const Places all =
+  Places all =
       with_polls(trace, time_after_steps_ns(trace, series, {}), last_places(trace, series));
   // Ranks that were ahead began to wait during the last steps of the others.
   const bool have_all_ended = std::ranges::count(all, State::kRunning, &Whereabouts::state) == 0;
-  const auto ns = static_cast<double>(std::min(
+  auto ns = static_cast<double>(std::min(
       hung_for_ns(all),
       have_all_ended ? lived_on_ns(trace, trace.endings().deaths).value_or(INT64_MAX) : INT64_MAX));
-  if (ns < least_hang_ns(series)) return std::nullopt;
+  if (ns < least_hang_ns(series)) {
+    all = places_in_alert(trace, series);
+    if (all.empty()) return std::nullopt;
+    ns = static_cast<double>(all[0].longest_ms * kNsPerMs);
+  }
 
   const uint64_t end = series.moments.back().steps.end();
   const auto is_stuck = [&](const Whereabouts& of) {

@@ -13,6 +13,7 @@
 #include "analysis/wording/figures.h"
 #include "analysis/wording/places.h"
 #include "model/sequences.h"
+#include "query/alerts.h"
 
 namespace laggard::analysis {
 namespace {
@@ -300,6 +301,11 @@ struct Writer {
 
   // If they work, the column is theirs, and the top one that in which the others wait.
   std::string hang(const std::string& who) const {
+    if (const format::Alert* told = query::last_hang(trace);
+        told && query::is_of_stopped_ranks(*told) &&
+        query::rank_list(format::ranks_of(*told)) == finding.ranks)
+      return fmt::format("the run stood still {}. A signal or a debugger had stopped {}{}.", when(),
+                         who, told->region().empty() ? "" : " in " + printable(told->region()));
     if (finding.column && !is_wait(trace, *finding.column))
       return fmt::format(
           "{} did not come out of {} {}, while the others waited{}. Look there for a "

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "format/process_facts.h"
 #include "support/program.h"
 
 namespace laggard::analysis {
@@ -70,7 +71,8 @@ TEST(Unseen, TimeThatIsAddedAtTheEndGivesTheLastStepNoLength) {
 }
 
 // Four even ranks end 60 steps of 40 ms, and are killed so much later.
-query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places) {
+query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places,
+                                const std::optional<format::Alert>& alert = {}) {
   constexpr int64_t kDone = 60;
   Grid grid(kDone, 2, {0, 4});
   for (size_t step = 0; step < kDone; ++step) {
@@ -78,7 +80,9 @@ query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places) {
     std::ranges::fill(grid.line(step, 1), kTickNs / 100);
   }
   for (Whereabouts& place : places) place.shortest_ms = place.longest_ms = ms;
-  return query::TraceBuilder({.ranks = 4})
+  query::TraceBuilder builder({.ranks = 4});
+  if (alert) builder.add_alert(*alert);
+  return builder
       .add_steps({{"relax"}, {"allreduce", RegionKind::kWait}}, grid,
                  {.wall_ns = std::vector<int64_t>(kDone, kTickNs)})
       .end(format::End::INTERRUPTED, places)
@@ -97,6 +101,38 @@ TEST(Unseen, AHangAfterTheLastStepIsAFindingAndCountsInTheRunsLength) {
   EXPECT_THAT(headline(answer.report), HasSubstr("The run took 24.0 s"));
   EXPECT_NEAR(answer.report.account.hung_ns, 16.2e9, 1);
   EXPECT_NEAR(sum_of(parts_of(answer.report), &AccountPart::ns), 24e9, 1e3);
+}
+
+// Rank 3 is stopped so many milliseconds after the end of those steps.
+format::Alert stop_in_step(uint64_t step, int64_t ms) {
+  format::Alert alert;
+  *alert.mutable_ranks() = format::to_runs(std::vector<RankRange>{{3, 1}});
+  alert.set_count(1);
+  alert.set_region("relax");
+  alert.set_step(step);
+  alert.set_since_unix_ms(killed_after_steps(0, {}).time_of(59).end_unix_ms + ms);
+  alert.set_raised_unix_ms(alert.since_unix_ms() + 12'000);
+  *alert.add_whereabouts() = format::to_message({{{3, 1}}, 1, State::kStopped, "relax"});
+  *alert.add_whereabouts() = format::to_message({{{0, 3}}, 3, State::kRunning, "allreduce", true});
+  return alert;
+}
+
+// Slurm wakes it before the kill, so that it joins the others.
+TEST(Unseen, AHangThatOnlyItsAlertShowsIsAFinding) {
+  const Answer answer(killed_after_steps(5, {{{{0, 4}}, 4, State::kDead, "allreduce", true}},
+                                         stop_in_step(60, 20)));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();
+  EXPECT_THAT(answer.finding().ranks, ElementsAre(3));
+  EXPECT_THAT(answer.text(), HasSubstr("stood still for 12.0 s after step 59"));
+  EXPECT_THAT(answer.text(), HasSubstr("had stopped rank 3 in relax"));
+  EXPECT_THAT(answer.page(), HasSubstr("The run ended while it hung."));
+}
+
+TEST(Unseen, AHangWhoseRecoveryWasNotSavedDidNotEndTheRun) {
+  const Answer answer(killed_after_steps(5, {{{{0, 4}}, 4, State::kDead, "allreduce", true}},
+                                         stop_in_step(10, -100'000)));
+  EXPECT_THAT(answer.kinds(), ElementsAre()) << answer.page();
+  EXPECT_THAT(answer.page(), ::testing::Not(HasSubstr("while it hung")));
 }
 
 TEST(Unseen, AHangAfterTheLastStepNamesTheRankThatHadLeft) {

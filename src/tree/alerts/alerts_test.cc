@@ -1,6 +1,8 @@
 // What the leaves and the root together make of a job. bench/alerts has the large trials.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "model/text.h"
 #include "query/alerts.h"
 #include "support/watched_job.h"
@@ -71,6 +73,15 @@ TEST_P(Alerts, NameTheRankThatTheOthersWaitForAndItsRecovery) {
   EXPECT_LT(abs(since() - begin), 100ms);
   step_for(5s);
   EXPECT_EQ(told(), "hang 5 n1 solve over");
+}
+
+// Its ticks are far longer than its steps, and each is nearly all `solve`.
+TEST_P(Alerts, TellOfAHangInTheOnlyWorkOfALargeBalancedJob) {
+  start({.ranks = 8192});
+  for (solve_.assign(8192, 0.1F); job_->now() < 15s; job_->end_step())
+    job_->meet(Place::kSolve, Place::kAllreduce, solve_);
+  stay(5, Place::kSolve, 15);
+  EXPECT_EQ(told(), "hang 5 n1 solve open");
 }
 
 TEST_P(Alerts, TakeNoSetUpOrCheckpointForAHang) {
@@ -257,6 +268,21 @@ TEST_P(Alerts, TakeNoRecoveryForASlowdownOfTheOthers) {
       EXPECT_EQ(told().find("open"), std::string::npos) << told();
       EXPECT_TRUE(during == 1 || 2 * slow > ranks) << told();
     }
+  }
+}
+
+// With quick steps, single stalls make a rank's seconds differ by as much as the slowdown does.
+TEST_P(Alerts, NameAHostThatTurnsATenthSlowerAmidStalls) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    start({});
+    std::mt19937 random(seed);
+    for (; job_->now() < 260s; job_->end_step()) {
+      std::vector<float> work(8, 0.15F);
+      if (job_->now() > 200s) std::fill_n(&work[4], 4, 0.165F);
+      if (float& one = work[random() % 8]; random() % 4 == 0) one += 0.133F;
+      job_->meet(Place::kSolve, Place::kAllreduce, work);
+    }
+    EXPECT_EQ(told(), "slowdown 4-7 n1 solve open") << seed;
   }
 }
 

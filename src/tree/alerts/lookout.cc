@@ -35,6 +35,7 @@ bool still_stays(const Alert& hang, const wire::Symptoms& symptoms, int64_t unix
 
 void Lookout::review(const wire::Progress& progress, bool by_clock, net::Time now,
                      int64_t unix_ms) {
+  by_clock |= progress.recorded() == 0;  // The program may well have no steps.
   HangJudge::Verdict verdict = hangs_.review(progress, by_clock, now);
   const bool has_finished =
       progress.running() == 0 && !progress.died() && !progress.some_status_unknown();

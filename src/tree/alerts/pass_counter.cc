@@ -16,14 +16,22 @@ constexpr net::Time kBetweenCountedTicks = 200ms;
 
 }  // namespace
 
-// A tick that lies wholly in one region is part of a stay, and no pass.
-void PassCounter::take(Slab slab, uint32_t row, net::Time tick, net::Time at) {
+// A tick that lies nearly all in one region is part of a stay, and no pass, unless that is work
+// which the rank has left for a wait.
+void PassCounter::take(Slab slab, uint32_t row, std::span<const Region> table, net::Time tick,
+                       net::Time at) {
+  const auto is_wait = [&](size_t place) {
+    return place < table.size() && table[place].kind == RegionKind::kWait;
+  };
+  bool has_waited = false;
+  for (size_t place = 0; place < slab.regions() && tick > 0s && !has_waited; ++place)
+    has_waited = is_wait(place) && slab.values(place).at(row) > 0;
   counts_.resize(std::max<size_t>(counts_.size(), slab.regions()));
   for (size_t place = 0; place < slab.regions(); ++place) {
     Count& count = counts_[place];
     if (count.thirds >= kThirds * kMostPasses) continue;
     const net::Time value(slab.values(place).at(row));
-    const bool is_stay = value >= tick - tick / 10;
+    const bool is_stay = value >= tick - tick / 10 && (is_wait(place) || !has_waited);
     if (value <= 0s || (tick > 0s && (is_stay || at < count.counted_at + kBetweenCountedTicks)))
       continue;
     count = {count.thirds + (tick > 0s ? 1 : kThirds), at};

@@ -14,8 +14,8 @@ namespace laggard::tree {
 class PassCounter {
  public:
   // `tick` is the row's length, or zero if it is one of the program's steps. It ended at `at`.
-  void take(Slab slab, uint32_t row, net::Time tick, net::Time at);
   // `table` is the rank's.
+  void take(Slab slab, uint32_t row, std::span<const Region> table, net::Time tick, net::Time at);
   void add_to(Passes& passes, std::span<const Region> table) const;
   // Whether add_to() has news since the last call of this.
   bool take_news() { return std::exchange(has_news_, false); }

@@ -116,8 +116,10 @@ void TileWatch::take_step(uint64_t step, net::Time tick, std::span<const RowRun>
     for (const size_t place : indexes(run.places.first, run.places.end())) ++rows_read_[place];
     for (auto sample = samples_.lower_bound(run.places.first);
          sample != samples_.end() && sample->first < run.places.end(); ++sample) {
-      sample->second.take(run.slab, run.first_row + sample->first - run.places.first, tick,
-                          elapsed_);
+      if (const auto& table = processes[sample->first].table) {
+        sample->second.take(run.slab, run.first_row + sample->first - run.places.first, *table,
+                            tick, elapsed_);
+      }
     }
   }
   if (span_.length < kSpan) return;

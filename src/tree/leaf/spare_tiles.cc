@@ -52,6 +52,13 @@ bool SpareTiles::take_standby(uint32_t tile, wire::Rows rows, const Plan& plan, 
   return std::ranges::equal(ends, credit.next_steps(), std::less_equal{});
 }
 
+const TileBuffer* SpareTiles::standby(uint32_t tile, const Plan& plan) const {
+  for (auto [kept, end] = tiles_.equal_range(tile); kept != end; ++kept) {
+    if (kept->second.lives().schedule() == plan.standby()) return &kept->second;
+  }
+  return nullptr;
+}
+
 void SpareTiles::follow(const Plan& plan, net::Time now) {
   for (auto& [index, tile] : std::exchange(tiles_, {})) {
     const TreeNode node{0, index};

@@ -24,6 +24,8 @@ class SpareTiles {
   void follow(const Plan& plan, net::Time now);
   // For a new leaf. It is empty if no rows were kept for that tile by the plan's schedule.
   TileBuffer take_over(uint32_t tile, const Plan& plan);
+  // Null unless the plan has a standby, and some of that tile's ticks have come.
+  const TileBuffer* standby(uint32_t tile, const Plan& plan) const;
   Tiles& all() { return tiles_; }
 
  private:
