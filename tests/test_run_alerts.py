@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -10,7 +11,7 @@ import pytest
 from processes import coordinator_of, descendants_of
 from site_of_hosts import Site, namespaces_work
 from stepper import require_steps, steps_done
-from under_test import BUILD
+from under_test import BUILD, SOURCE
 
 STEPPER = BUILD / "stepper"
 HANGS = 3
@@ -93,9 +94,10 @@ def test_bad_input_is_refused(laggard, tmp_path):
 
 @pytest.mark.skipif(not namespaces_work(), reason="making hosts needs root")
 def test_a_slurm_job_with_a_stopped_rank_is_cancelled(laggard, tmp_path, tmp_path_factory, wait_until):
+    guide = (SOURCE / "docs/alerts.md").read_text()
+    on_alert = re.search(r"--hang-after 5min (--on-alert '.*') -- srun", guide)[1]
     (tmp_path / "job.sh").write_text(
-        f"#!/bin/bash\nexec {laggard} run --out t.lag --hang-after 5s --on-alert "
-        f"""'grep -q ^.\\"kind\\":\\"hang && scancel $SLURM_JOB_ID' -- srun {STEPPER} 1000000 50\n""")
+        f"#!/bin/bash\nexec {laggard} run --out t.lag --hang-after 5s {on_alert} -- srun {STEPPER} 1000000 50\n")
     slurm = Site(tmp_path_factory.mktemp("site"), host_count=3)
     try:
         slurm.start_slurm()
