@@ -117,4 +117,4 @@ def test_the_command_of_a_decision_can_be_pasted(laggard):
     laggard("simulate", "--pattern", "front", "--ranks", 64, "--steps", 128, "--out", name)
     [command] = [line[6:] for line in laggard("report", name).stdout.splitlines() if line.startswith("Next: ")]
     laggard(*shlex.split(command)[1:])
-    assert len((laggard.folder / "ranks.weights").read_text().split()) == 64
+    assert len(json.loads((laggard.folder / "run.costs").read_text())["groups"][0]["speeds"]) == 64
