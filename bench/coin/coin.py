@@ -23,7 +23,7 @@ from pathlib import Path
 import numpy as np
 
 from losses import BEAT, Losses, Share
-from programs import PROGRAMS
+from timed_programs import PROGRAMS
 from trial import CORES, Trial, run_trial
 
 MOST_A_SECOND = {"wake-ups": 60, "samples": 120, "looks": 30}
@@ -38,7 +38,8 @@ def report(trial: Trial, skipped_seconds: float) -> tuple[Share, dict[str, float
     slices = {role: losses.within(own) for role, own in trial.slices.items()}
     ms = {role: 1e3 * np.diff(own).sum() / seconds for role, own in slices.items()}
     counts = {"wake-ups": sum(map(len, slices.values())) / seconds,
-              "samples": len(losses.within(trial.samples)) / seconds, "looks": len(losses.within(trial.looks)) / seconds}
+              "samples": len(losses.within(trial.samples)) / seconds,
+              "looks": len(losses.within(trial.looks)) / seconds}
     print(f"{seconds:.0f} s of steps of {1e3 * losses.usual.mean():.2f} ms; ms/s (wake-ups/s):",
           ", ".join(f"{role} {ms[role]:.2f} ({len(own) / seconds:.1f})" for role, own in slices.items()))
     print(f"{sum(ms.values()):.2f} ms/s,", ", ".join(f"{count:.1f} {what}/s" for what, count in counts.items()))

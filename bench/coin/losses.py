@@ -1,16 +1,21 @@
 """What a trial's program lost to each part of the tracer. Each part has a control within the same run."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from trial import Array, Trial
 
 BEAT, APART = 1.28, 0.256  # As in src/model/beat.h.
 BEAT_LASTS = 0.15  # Work that begins within so long is the beat's.
 LEAST_BEAT = 0.01
-STEPS_BEFORE, STEPS_AFTER = 1.5, 8  # A delay shows in the step under way, and then passes from rank to rank.
-NOISE_KEPT = 2  # In standard deviations of the usual noise.
+LONG_BURST = 0.001  # Processor time. A plain mean is taken of what these cost.
+# A delay shows in the step under way, and then passes from rank to rank. Longer windows gave the same, but for noise.
+STEPS_BEFORE, STEPS_AFTER = 1, 2
+NEIGHBOURS = 4
+NOISE_KEPT = 1.5  # In standard deviations of the usual noise.
 
 
 @dataclass
@@ -34,7 +39,7 @@ class Share:
         return f"{self.value:+.3f}% ±{self.margin:.3f}"
 
 
-def toss(numbers: Array | range) -> Array:
+def toss(numbers: ArrayLike) -> Array:
     mixed = np.array(numbers, np.uint64) % np.uint64(2 ** 30) * np.uint64(0x9E3779B97F4A7C15)
     return ((mixed ^ mixed >> np.uint64(32)) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(63)).astype(float)
 
@@ -57,7 +62,7 @@ def joined(windows: Array) -> Array:
     """Those that overlap become one."""
     windows = windows[np.argsort(windows[:, 0])]
     ends = np.maximum.accumulate(windows[:, 1])
-    is_first = windows[:, 0] > np.append(-np.inf, ends[:-1])
+    is_first = windows[:, 0] > np.append(-np.inf, ends)[:-1]
     return np.stack([windows[is_first, 0], ends[np.roll(is_first, -1)]], axis=1)
 
 
@@ -87,11 +92,15 @@ class Losses:
         ends = [slices[(at <= slices[:, 0]) & (slices[:, 0] < at + BEAT_LASTS), 1].max(initial=at + LEAST_BEAT)
                 for at in moments]
         self.beat_windows = np.stack([moments, ends], axis=1) + self.margins
-        self.other_slices = slices[meets(slices, self.beat_windows) == 0]
+        others = slices[meets(slices, self.beat_windows) == 0]
+        bursts = joined(others + self.margins)
+        ran = np.bincount(np.searchsorted(bursts[:, 0], others[:, 0]) - 1, np.diff(others)[:, 0], len(bursts))
+        self.long_bursts, self.short_bursts = bursts[ran >= LONG_BURST], bursts[ran < LONG_BURST]
+        self.busy_windows = joined(np.concatenate([self.beat_windows, self.long_bursts]))
 
     def within(self, times: Array) -> Array:
         firsts = times if times.ndim == 1 else times[:, 0]
-        return times[(self.begin <= firsts) & (firsts < self.end)]
+        return np.compress((self.begin <= firsts) & (firsts < self.end), times, axis=0)
 
     def progress(self, windows: Array) -> Array:
         return np.diff(np.interp(windows, self.trial.begins, self.done))[:, 0]
@@ -104,31 +113,35 @@ class Losses:
         lost = self.missing(self.beat_windows + shift, self.to_control)
         return mean_of(lost) * (100 * len(lost) / self.work)
 
-    def scattered(self, windows: Array, count: int) -> Share:
-        """For `count` events at moments of the tracer's own choice, of which these lie in `windows`. A coin puts each
-        one's control just before or after it. Those near a beat are left out, with both of their sides."""
+    def scattered(self, windows: Array, average: Callable[[Array], Share], avoided: Array) -> Share:
+        """For events at moments of the tracer's own choice. Each has its controls just before and after it. Where
+        one of the three meets an `avoided` window, the others stand in for that event."""
         apart = np.diff(windows)[:, 0]
-        is_clear = meets(windows + np.outer(apart, [-1, 1]), self.beat_windows) == 0
+        is_clear = meets(windows + np.outer(apart, [-1, 1]), avoided) == 0
         if is_clear.sum() < 2:
             return Share()
-        lost = self.missing(windows, apart * (1 - 2 * toss(range(len(windows)))))[is_clear]
-        return shift_of(lost) * (100 * count / self.work)
+        lost = average(np.concatenate([self.missing(windows, side * apart)[is_clear] for side in (-1, 1)]))
+        lost.variance *= 1.5  # Two differences share each event's own window.
+        return lost * (100 * len(windows) / self.work)
 
     def between_beats(self) -> Share:
-        bursts = joined(self.other_slices + [0, self.usual.mean()]) if len(self.other_slices) else self.other_slices
-        return self.scattered(bursts + self.margins, len(bursts))
+        return (self.scattered(self.long_bursts, mean_of, self.beat_windows)
+                + self.scattered(self.short_bursts, shift_of, self.busy_windows))
 
     def samples(self) -> Share:
         times = self.within(self.trial.samples)
-        return self.scattered(times[:, None] + self.margins, len(times))
+        return self.scattered(times[:, None] + self.margins, shift_of, self.busy_windows)
 
     def wrappers(self) -> Share:
-        """Each step is compared with the next one of its kind, where the coin fell the other way for that."""
+        """For each kind of step, the difference between the two ways. The machine's pace drifts, so each step is
+        first set against those around it."""
         first, cycle = self.trial.toss_from, self.trial.cycle
-        straight = toss(range(len(self.lengths)))
+        excess = (self.lengths - self.usual)[first:]
+        around = np.lib.stride_tricks.sliding_window_view(np.pad(excess, NEIGHBOURS, "reflect"), 2 * NEIGHBOURS + 1)
+        excess = excess - np.median(np.delete(around, NEIGHBOURS, axis=1), axis=1)
+        is_straight = toss(range(first, len(self.lengths))) == 1
         total = Share()
-        for phase in range(first, first + cycle):
-            pairs = np.arange(phase, len(self.lengths) - cycle, 2 * cycle)
-            signs = straight[pairs + cycle] - straight[pairs]
-            total += shift_of((signs * (self.lengths[pairs] - self.lengths[pairs + cycle]))[signs != 0])
-        return total * (100 / self.usual[:cycle].sum())
+        for phase in range(cycle):
+            own, way = excess[phase::cycle], is_straight[phase::cycle]
+            total += shift_of(own[~way]) + shift_of(-own[way])
+        return total * (100 / float(self.usual[:cycle].sum()))

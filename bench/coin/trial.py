@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from programs import HERE, Program
+from timed_programs import HERE, Program
 
 Array = NDArray[np.float64]
 
