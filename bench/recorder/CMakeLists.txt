@@ -7,3 +7,6 @@ target_link_libraries(busy_ranks PRIVATE laggard_shared)
 
 add_executable(long_region long_region.c)
 target_link_libraries(long_region PRIVATE laggard_shared)
+
+add_executable(cold_calls cold_calls.c)
+target_link_libraries(cold_calls PRIVATE laggard_shared)
