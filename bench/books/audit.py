@@ -20,12 +20,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import seeded_programs
 
 HERE = Path(__file__).resolve().parent
 LAUNCHERS: dict[str, list[str]] = {
     "openmpi": ["--allow-run-as-root", "--oversubscribe", "--bind-to", "none"], "mpich": []}
 MOST_ERROR = 0.02
+LISTED_RANKS = 10  # The exact lists hold so many. With more, the codec's errors count against the trace too.
 # Reading the stopwatch and calling a function are in nobody's books.
 SLACK = 0.005
 
@@ -78,7 +81,8 @@ def faults_of_findings(findings: list[dict[str, Any]], books: list[Seconds]) -> 
 
 def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tuple[list[str], float, float, float]:
     """The faults, and three shares of the worst rank's time: its waiting's error, in no right function, undecided."""
-    program = seeded_programs.make(seed, args.ranks, args.longest)
+    program = (seeded_programs.make_steady(seed, args.ranks) if args.steady
+               else seeded_programs.make(seed, args.ranks, args.longest))
     mpi = args.mpi or list(LAUNCHERS)[seed % 2]
     build = args.laggard.parent
     (folder / "app.c").write_text(program.source)
@@ -96,10 +100,15 @@ def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tupl
              for rank in range(program.ranks)]
     traced: list[Seconds] = [defaultdict(float) for _ in books]
     windows = {(window["first_step"], window["steps"]) for window in read("windows")}
-    for line in read("slowest"):  # The lists hold every rank.
-        for rank, ns in zip(line["ranks"], line["ns"]):
-            traced[rank][line["region"]] += ns / 1e9 * ((line["first_step"], line["steps"]) in windows)
     regions = read("info")[0]["regions"]
+    if program.ranks <= LISTED_RANKS:
+        for line in read("slowest"):
+            for rank, ns in zip(line["ranks"], line["ns"]):
+                traced[rank][line["region"]] += ns / 1e9 * ((line["first_step"], line["steps"]) in windows)
+    else:
+        call(args.laggard, "export", "t.lag", "--format", "npy", "--out", "t.npy", cwd=folder)
+        for own_seconds, sums in zip(traced, np.nansum(np.load(folder / "t.npy"), axis=0) / 1e9):
+            own_seconds.update(zip((region["name"] for region in regions), sums))
     faults = faults_of_findings(read("report")[0]["findings"], books)
     waiting = misplaced = undecided = 0.0
     for rank, (own, came) in enumerate(zip(books, traced)):
@@ -117,7 +126,8 @@ def main() -> int:
     parser.add_argument("laggard", type=lambda path: Path(path).resolve())
     parser.add_argument("--seed", type=int, default=1, help="the first program's")
     parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--ranks", type=int, default=2, choices=range(2, 11))
+    parser.add_argument("--ranks", type=int, default=2)
+    parser.add_argument("--steady", action="store_true", help="programs that seldom change; give them 16 ranks")
     parser.add_argument("--longest", type=float, default=30, help="the most seconds of one function")
     parser.add_argument("--mpi", choices=LAUNCHERS, help="by default they take turns")
     parser.add_argument("--keep", type=Path, help="a folder for each program and its trace")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 FUNCTIONS = ["advect", "diffuse", "mix", "melt", "radiate", "react", "read_in", "checkpoint"]
 SECONDS_OF_STEPS = 7
+SECONDS_OF_STEADY_STEPS = 30
 
 
 @dataclass
@@ -56,7 +57,30 @@ def make(seed: int, ranks: int, longest_seconds: float) -> Program:
     ends = [wait(draw, may_use_threads)]
     if has_own_regions or draw.random() < 0.5:
         ends.insert(draw.randint(0, 1), "laggard_step();" if has_own_regions else "MPI_Pcontrol(1);")
-    body = "\n    ".join(lines + ends)
+    return around(lines + ends, steps, ranks, has_own_regions)
+
+
+def make_steady(seed: int, ranks: int) -> Program:
+    """Short, equal steps, whose processes the agent soon looks at only now and then. Late in the run one rank stalls,
+    one has a further function for a while, and one runs a function in place of another that is as long."""
+    draw = random.Random(seed)
+    first, second, further, other = draw.sample(FUNCTIONS[:-1], 4)
+    seconds = log_uniform(draw, 0.001, 0.005)
+    steps = round(SECONDS_OF_STEADY_STEPS / (3 * seconds))
+
+    def for_a_while(share: float) -> str:
+        begin = draw.randrange(steps // 2, steps * 5 // 6)
+        return f"rank == {draw.randrange(ranks)} && step >= {begin} && step <= {begin + int(share * steps)}"
+
+    return around([f"{first}({2 * seconds:.6f}, 0);", "sum_up(0);",
+                   f"if ({for_a_while(0.15)}) {other}({seconds:.6f}, 0); else {second}({seconds:.6f}, 0);",
+                   f"if ({for_a_while(0.1)}) {further}({seconds:.6f}, {draw.randint(0, 1)});",
+                   f"if ({for_a_while(0)}) checkpoint({log_uniform(draw, 0.15, 1.5):.3f}, {draw.randint(0, 1)});",
+                   "meet(0);"], steps, ranks, has_own_regions=False)
+
+
+def around(lines: list[str], steps: int, ranks: int, has_own_regions: bool) -> Program:
+    body = "\n    ".join(lines)
     defined = "\n".join(f"FUNCTION({name}, {salt})" for salt, name in enumerate(FUNCTIONS))
     books = "\n  ".join(f'fprintf(books, "{name} %f\\n", spent_in_{name});' for name in FUNCTIONS)
     return Program(f"""{"#define OWN_REGIONS" * has_own_regions}

@@ -85,6 +85,10 @@ void take_turns_on_cores() {
   thread_local CoreRounds rounds;
   const int64_t begin_ns = now_ns();
   const bool reads = rounds.needs_idle_time(begin_ns);
+  // The thread's own clock takes a system call, and runs no faster than this one.
+  thread_local int64_t asked_ns = 0;
+  if (!reads && begin_ns - asked_ns < kTurnNs / 3) return;
+  asked_ns = begin_ns;
   if (!reads && !(rounds.may_move(begin_ns) && rounds.ends_turn(clock_ns(CLOCK_THREAD_CPUTIME_ID))))
     return;
   cpu_set_t allowed{};

@@ -25,18 +25,11 @@ constexpr double kShareOfInterrupts = 0.05;
 // Of the switches after the last pause. One that has more is no single loss of a core.
 constexpr size_t kSwitchesKept = 16;
 
-constexpr bool kIsPoll[] = {
-#define COLLECTIVE(...) false,
-#define POLL(...) true,
-#define WAIT(...) false,
-#include "paths/calls.inc"
-};
-
 LostCores::Polling polling_in(const PathFile& file) {
   LostCores::Polling sum;
   for (const Meter& meter :
        std::span(file.meters).first(std::min(file.meters_used.load(), kMaxMeters))) {
-    if (meter.purpose.call >= std::size(kIsPoll) || !kIsPoll[meter.purpose.call]) continue;
+    if (!is_poll(meter.purpose.call)) continue;
     sum.polls += meter.visits & INT32_MAX;  // Whatever the file holds, the sum must not overflow.
     sum.ns += static_cast<double>(meter.ticks) * file.ns_per_tick;
   }
@@ -65,6 +58,16 @@ Held held_in(const Pause& pause, std::span<const Sampler::Switch> switches) {
 }
 
 }  // namespace
+
+bool is_poll(uint8_t call) {
+  static constexpr bool kIsPoll[] = {
+#define COLLECTIVE(...) false,
+#define POLL(...) true,
+#define WAIT(...) false,
+#include "paths/calls.inc"
+  };
+  return call < std::size(kIsPoll) && kIsPoll[call];
+}
 
 LostCores::LostCores(const PathFile& file, int pid, int thread)
     : file_(file), thread_(thread), times_(fmt::format("/proc/{}/task/{}", pid, thread)) {}

@@ -13,6 +13,9 @@
 
 namespace laggard::paths {
 
+// For Purpose::call.
+bool is_poll(uint8_t call);
+
 class LostCores {
  public:
   // The last two are the agent's numbers for the process and the thread that records.

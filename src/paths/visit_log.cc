@@ -9,8 +9,7 @@ namespace {
 
 // The clock's rate is measured over this long, which is within a few parts in a million.
 constexpr int64_t kRateNs = 50'000'000;
-// The process goes on writing over the oldest visits while they are read.
-constexpr uint64_t kSafeVisits = kVisits * 7 / 8;
+// As kSafeVisits.
 constexpr uint64_t kSafeStandIns = kStandIns * 7 / 8;
 
 }  // namespace

@@ -33,6 +33,9 @@ struct Pause {
 
 class VisitLog {
  public:
+  // The process goes on writing over the oldest visits while they are read.
+  static constexpr uint64_t kSafeVisits = kVisits * 7 / 8;
+
   explicit VisitLog(const PathFile& file);
 
   // Notes the time and how far the log has got. All else answers for that moment.
@@ -41,6 +44,12 @@ class VisitLog {
   int64_t now_ticks() const { return now_.ticks; }
   double ns_a_tick() const { return ns_a_tick_; }
   uint64_t count() const { return count_; }
+  // Whether what the process does now began so long ago. It needs no refresh().
+  bool may_have_lasted(double ns) const {
+    return (static_cast<double>(clock_.ticks()) - static_cast<double>(file_.now.since_ticks)) *
+               ns_a_tick_ >=
+           ns;
+  }
 
   // Several meters can time one stretch. The log then tells of the first of them alone.
   void set_leader(uint16_t meter, uint16_t leader) { leaders_[meter] = leader; }

@@ -2,6 +2,7 @@
 // each sample to the spell in which it fell. One thread at a time.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "paths/history.h"
@@ -49,8 +50,13 @@ class WorkProfile {
   void note_replaced_code();
 
   std::vector<Use>& uses() { return uses_; }
+  const std::vector<Use>& uses() const { return uses_; }
   // Spells that have ended but not settled, and a long visit that goes on.
   std::deque<Spell>& unsettled() { return unsettled_; }
+  // Whether none of those is a visit, whose names may yet change much.
+  bool unsettled_are_spells() const {
+    return std::ranges::none_of(unsettled_, &Spell::is_one_visit);
+  }
   // Removes those that no more samples will change, and returns them.
   std::vector<Spell> take_settled();
   // Of a long visit that went on at the look before, and has ended.
