@@ -24,7 +24,7 @@ import numpy as np
 
 from losses import BEAT, Losses, Share
 from timed_programs import PROGRAMS
-from trial import CORES, Trial, run_trial
+from tossed_run import CORES, Trial, run_trial
 
 MOST_A_SECOND = {"wake-ups": 60, "samples": 120, "looks": 30}
 

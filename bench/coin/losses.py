@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike
 
-from trial import Array, Trial
+from tossed_run import Array, Trial
 
 BEAT, APART = 1.28, 0.256  # As in src/model/beat.h.
 BEAT_LASTS = 0.15  # Work that begins within so long is the beat's.
