@@ -120,7 +120,7 @@ class Losses:
         is_clear = meets(windows + np.outer(apart, [-1, 1]), avoided) == 0
         if is_clear.sum() < 2:
             return Share()
-        lost = average(np.concatenate([self.missing(windows, side * apart)[is_clear] for side in (-1, 1)]))
+        lost = average(np.concatenate([self.missing(windows, side * apart)[is_clear] for side in (-1., 1.)]))
         lost.variance *= 1.5  # Two differences share each event's own window.
         return lost * (100 * len(windows) / self.work)
 

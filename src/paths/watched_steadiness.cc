@@ -22,8 +22,8 @@ void WatchedProcess::expect_steadiness() {
   using Kind = Steadiness::Expected::Kind;
   std::vector<Steadiness::Expected> meters;
   for (const Use& use : profile_.uses()) {
-    const Kind kind = is_poll(use.purpose.call)   ? Kind::kPoll
-                      : !use.is_call()            ? Kind::kWork
+    const Kind kind = is_poll(use.purpose.call) || use.purpose.has_untimed_polls() ? Kind::kPoll
+                      : !use.is_call()                                             ? Kind::kWork
                       : use.stretch->name->number ? Kind::kNamedCall
                                                   : Kind::kUnnamedCall;
     const Spell& spell = use.present;
@@ -41,9 +41,9 @@ void WatchedProcess::expect_steadiness() {
 // Whatever a look does for waits, sleep, other threads and new code needs one on every beat.
 bool WatchedProcess::may_be_steady() const {
   return doubt_ < kLeastDoubt && !naming_.stuck_in && !sleeps() && !lost_cores_.has_polled() &&
-         profile_.unsettled_are_spells() && collector_.working_threads() == 1 &&
-         !collector_.has_passing_threads() && !paths_.has_seen_python() &&
-         !paths_.has_replaced_code() && file_->callers_seen == 0 &&
+         !log_.purpose().has_untimed_polls() && profile_.unsettled_are_spells() &&
+         collector_.working_threads() == 1 && !collector_.has_passing_threads() &&
+         !paths_.has_seen_python() && !paths_.has_replaced_code() && file_->callers_seen == 0 &&
          file_->stacks_copied == stacks_looked_at_ && file_->stand_ins_logged == next_stand_in_ &&
          file_->meters_used == steadiness_.meters() && file_->has_called_finalize == 0;
 }
