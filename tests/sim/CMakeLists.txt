@@ -63,6 +63,7 @@ add_test(NAME simulation.segments_seed_873000133 COMMAND simulation --segments -
 add_test(NAME simulation.segments_seed_873100213 COMMAND simulation --segments --seed 873100213)
 add_test(NAME simulation.segments_seed_873200857 COMMAND simulation --segments --seed 873200857)
 add_test(NAME simulation.timed_seed_874000194 COMMAND simulation --timed --seed 874000194)
+add_test(NAME simulation.rough_seed_920000273 COMMAND simulation --rough --seed 920000273)
 add_test(NAME simulation.seed_872200321 COMMAND simulation --seed 872200321)
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.

@@ -23,6 +23,8 @@ constexpr uint32_t kLevelsWorthABlock = 2;
 constexpr net::Time kMostLeadingBack = 2 * kBeat;
 // A leaf holds two blocks, and longer ticks take a few beats to reach it.
 constexpr uint64_t kMostStandbyTicks = uint64_t{2} * kBlockSteps - 4;
+// Deaths cut single steps short. A longer gap may go on, and is not worth trying step by step.
+constexpr uint64_t kMostStepsCutShort = 4;
 
 // The floor that the root asks of the recorders. They cut longer ticks when they must.
 uint32_t least_level(const Schedule& schedule, const Situation& at) {
@@ -101,7 +103,8 @@ Advice turn_to_ticks(const Schedule& schedule, const Situation& at) {
   if (pace.has_released() && pace.released() < at.settled)
     return {.save_below = at.settled, .will_change = true};
   // Straight after a gap they would lengthen it, by all that some processes are ahead.
-  if (at.saved_through < at.settled && has_next_step(at))
+  if (const uint64_t gap = at.settled - at.saved_through;
+      gap > 0 && gap <= kMostStepsCutShort && has_next_step(at))
     return {.save_below = at.settled + 1, .hurry = true, .will_change = true};
   return {ticks_from_here(schedule, at, pace.tick_level())};
 }
