@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "paths/polling_loop.h"
+
 namespace laggard::paths {
 namespace {
 
@@ -20,8 +22,6 @@ constexpr int64_t kSlowestSwitchNs = 280'000;
 // The scheduler's counts lag by up to a tick and a turn, so they say little of shorter pauses.
 constexpr int64_t kLagOfCountsNs = 8'000'000;
 constexpr int64_t kShortestTheftNs = 1'000'000;
-// Of a spin's time. They took up to 4% in a busy virtual machine.
-constexpr double kShareOfInterrupts = 0.05;
 // Of the switches after the last pause. One that has more is no single loss of a core.
 constexpr size_t kSwitchesKept = 16;
 
@@ -86,7 +86,7 @@ void LostCores::look(int64_t now_ns) {
   const int64_t queued_ns = times->runnable_ns - before.runnable_ns;
   losses_.queued_ns = queued_ns;
   losses_.interrupted_ns = std::llround(
-      kShareOfInterrupts * std::fmin(std::fmax(polling_.ns - earlier.ns, 0), passed_ns));
+      std::fmin(std::fmax(polling_.ns - earlier.ns, 0), passed_ns) / PollingLoop::kSpinOfInterrupt);
   // The scheduler counts stolen time as neither running nor queueing. Sleep is taken off later.
   if (sampler_ && *sampler_ != nullptr && file_.ran_until_ns == 0)
     losses_.stolen_ns += passed_ns - (times->running_ns - before.running_ns) - queued_ns;

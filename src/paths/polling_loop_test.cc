@@ -34,6 +34,22 @@ TEST_F(PollingLoopTest, WorkBetweenPollsIsNeverWaiting) {
   EXPECT_EQ(idle_ns_, 0);
 }
 
+TEST_F(PollingLoopTest, BriefPausesMayBeInterruptsOnlyWhileTheyAreRare) {
+  const auto interrupts_of_100 = [&](int polls_between) {
+    int interrupts = 0;
+    for (int pause = 0; pause < 100; ++pause) {
+      spin(polls_between);
+      now_ += 30'000;
+      poll();
+      interrupts += loop_.was_interrupted() ? 1 : 0;
+    }
+    return interrupts;
+  };
+  EXPECT_EQ(interrupts_of_100(/*polls_between=*/1000), 0);
+  EXPECT_EQ(interrupts_of_100(/*polls_between=*/10'000), 100);
+  EXPECT_LT(interrupts_of_100(/*polls_between=*/1000), 10);
+}
+
 TEST_F(PollingLoopTest, OneSidedCallsPollOnlyIfNoneWritesAndEachReadIsCompleted) {
   const auto idle_in_rounds_of = [&](std::initializer_list<CallKind> round) {
     loop_.end();

@@ -89,6 +89,24 @@ bool shorten_sleep(Profile& profile, double factor) {
   return true;
 }
 
+// Others' sleep is not this one's, which the scheduler has counted.
+void limit_sleep(Profile& profile, const Spell& spell) {
+  const double most =
+      std::max(spell.evidence.asleep / spell.evidence.expected, spell.asleep_ns / (spell.ns + 1));
+  // A rest is undecided, and so is the queue for a core that follows it.
+  const bool rests = std::ranges::any_of(profile.shares, [](const auto& share) {
+    return share.first != nullptr && share.first->is_rest && share.second > 0;
+  });
+  if (rests && most > kAlike) return;
+  if (profile.share_asleep() > most) shorten_sleep(profile, most / profile.share_asleep());
+  // The shares are of the time without a queue for a core. That came as it ran, or else as it woke.
+  const double visits = spell.is_one_visit ? 1 : spell.visits;
+  const double unqueued =
+      spell.evidence.visit_ns() * visits / (spell.ns * (1 - spell.share_behind()));
+  if (unqueued < 1 - kAlike && shorten_sleep(profile, unqueued))
+    profile.doubt.unexplained = 1 - unqueued;
+}
+
 Json saved(const Name* name) {
   if (name == nullptr) return nullptr;
   const Region& region = name->region;
@@ -260,8 +278,11 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     const auto like = pools.find(pool_of(*own, is_one_visit ? &spell : nullptr, usual.visit_ns));
     const bool has_peers =
         like != pools.end() && like->first != 0 && like->second.expected > 2 * own->expected;
-    if (is_one_visit && has_peers && !spell.is_unfinished)
-      profile = usual_of_recurring(*own, seen, *like, long_visits).value_or(profile);
+    const std::optional<Profile> recurring =
+        is_one_visit && has_peers && !spell.is_unfinished
+            ? usual_of_recurring(*own, seen, *like, long_visits)
+            : std::nullopt;
+    profile = recurring.value_or(profile);
     if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
       const bool borrows = has_peers && seen.samples < kTellingSamples &&
                            may_be_like(seen, Profile::of(like->second));
@@ -291,7 +312,9 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     }
     const double inherited =
         verdict.changes.empty() && profile.shares.contains(nullptr) ? doubt.unnamed : 0;
-    doubt = {std::max(inherited, verdict.doubt.unnamed), verdict.doubt.error};
+    // Nobody else answers for the error of a pool of long visits.
+    doubt = {std::max(inherited, verdict.doubt.unnamed),
+             std::max(verdict.doubt.error, recurring ? recurring->doubt.error : 0)};
     profile = changed(profile, seen, verdict.changes);
   }
   // A main thread that only waits looks the same whatever its threads do.
@@ -300,16 +323,8 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     team = &past;
   if (spell.evidence.has_other_team_than(*team)) team = &spell.evidence;
   if (team->threads > 1) count_idle_threads(profile.shares, *team, names);
-  // Others' sleep is not this one's, which the scheduler has counted.
-  if (const double most = spell.evidence.asleep / spell.evidence.expected;
-      profile.share_asleep() > most)
-    shorten_sleep(profile, most / profile.share_asleep());
-  // The shares are of the time without a queue for a core. That came as it ran, or else as it woke.
-  const double visits = spell.is_one_visit ? 1 : spell.visits;
-  const double unqueued =
-      spell.evidence.visit_ns() * visits / (spell.ns * (1 - spell.share_behind()));
-  if (unqueued < 1 - kAlike && shorten_sleep(profile, unqueued)) doubt.unexplained = 1 - unqueued;
   profile.doubt = doubt;
+  limit_sleep(profile, spell);
   return profile;
 }
 

@@ -41,6 +41,8 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   ByName forerunners{};  // The samples of the spell before, if only the visits' length changed.
   std::vector<Seen> strangers{};  // Its latest samples, as far as none before had their names.
   int64_t known_until_ns = span.begin_ns;  // The sample before those.
+  // The most that its usual visits slept. The evidence has that only for the time with samples.
+  double asleep_ns = 0;
 
   // The share of `ns` that was waiting for another thread's MPI call.
   double share_behind() const;

@@ -233,6 +233,21 @@ TEST_P(StretchTest, AProcessThatNeverSleptKeepsItsTimeWhereOthersOnlySlept) {
   }
 }
 
+TEST_P(StretchTest, RestsBeforeTheFirstSamplesStayUndecided) {
+  Name* rest = names_.rest_in(*dynamics_);
+  Evidence pool{.expected = 100, .asleep = 95, .visits = 1e-4, .paced = 1e-4};
+  pool.running = all_in(dynamics_, 5);
+  pool.blocked = all_in(rest, 40);
+  stretch_.usual = Profile::alone(pool);
+  // Only its last moment was sampled, which was too short for the scheduler to count sleep.
+  Spell spell{
+      .ns = 60e6, .visits = 60, .evidence = {.expected = 0.2, .visits = 2e-7, .paced = 2e-7}};
+  spell.asleep_ns = 25e6;
+  EXPECT_NEAR(stretch_.estimate({}, spell, names_).shares[rest], 0.95, 0.01);
+  spell.asleep_ns = 0;
+  EXPECT_EQ(stretch_.estimate({}, spell, names_).shares[rest], 0);
+}
+
 TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
   run_evenly(60);
   Evidence evidence{.expected = 30, .visits = 30, .paced = 30};
@@ -256,6 +271,7 @@ TEST_P(StretchTest, LongVisitsThatRecurKeepTheirSmallFunctions) {
   for (int round = 0; round < 20; ++round) last = visit({mixing_, mixing_, mixing_, ice_});
   EXPECT_NEAR(last.shares[mixing_], 0.75, 0.01);
   EXPECT_NEAR(last.shares[ice_], 0.25, 0.01);
+  EXPECT_NEAR(last.doubt.error, 0.5 / std::sqrt(20 * 4), 0.01);
   // One of the same length in another function takes none of theirs.
   EXPECT_EQ(visit({names_.intern({{"checkpoint"}})}).shares[mixing_], 0);
 }

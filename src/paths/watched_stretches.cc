@@ -52,6 +52,7 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave)
     return names_.intern(std::move(name));
   }
   const uint8_t number = purpose.call;
+  if (number == kInterrupts) return names_.intern({inside(undecided("pauses"), own)});
   if (number >= std::size(kCallNames)) return names_.intern({other_region(RegionKind::kWait)});
   const Region call = purpose.activity == Activity::kUndecidedCall
                           ? undecided(kCallNames[number])

@@ -288,6 +288,7 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
     if (spell.is_other_work(more)) begin_spell(use, begin_ns);
     spell.ns += ns;
     spell.visits += visits;
+    spell.asleep_ns += ns * std::min(more.asleep / more.expected, 1.0);
     spell.evidence.fade(log_.now_ns(), kHalfLifeNs);
     spell.evidence.add(more);
     use.stretch->add(spell, more, weight_, log_.now_ns());

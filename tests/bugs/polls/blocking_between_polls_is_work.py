@@ -4,12 +4,10 @@
 Promise: M3, polling is waiting.
 Trigger: between its MPI_Test calls the rank reads a timer's descriptor. The control naps with usleep.
 Nothing tells that read from one of the program's input through a pipe, which is work. So it must be undecided.
-That takes the agent's samples, so the first ten steps may keep work that is too much by its stated error. The reads'
-own time on the processor is work.
+That holds for the steps before the agent's first samples too. The reads' own time on the processor is work.
 """
 from collections import Counter
 
-from lib.communication_threads import error_of
 from lib.programs import CONTROL, build, figures, judge_kinds, mpirun, of_kind, rows, run, show, verdict
 
 build(r"""
@@ -25,7 +23,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv); MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 50; ++step) {
     MPI_Request request;
-    if (step == 10 && rank == 0) printf("= early %f\n", worked + busy);
+    if (step == 10 && rank == 0) printf("= early %f\n= early_wait %f\n", worked + busy, waited);
     if (step == 10) waited = worked = busy = 0;
     worked -= now();
     burn(rank == 1 ? 0.04 : 0.01);
@@ -45,9 +43,9 @@ for row in rows():
     if row["rank"] == "0":
         (sums if int(row["first_step"]) >= 10 else early)[row["region"], row["kind"]] += int(row["ns"] or 0) / 1e9
 show(sums)
-came, error = of_kind(early, "work"), error_of("main")
-print(f"The first steps have {came:.2f} s of work for {true['early']:.2f}, give or take {error:.2f} s")
-if came > true["early"] + error + 0.02:
-    verdict(False, "their work within its error", "more")
+came = of_kind(early, "work")
+print(f"The first steps have {came:.2f} s of work for {true['early']:.2f}")
+if came > true["early"] + 0.15 * true["early_wait"]:
+    verdict(False, "no more work in them than in later ones", "more")
 judge_kinds(sums, true["worked"], true["waited"], 0 if CONTROL else true["waited"],
             slack=true["busy"] + 0.15 * true["waited"])
