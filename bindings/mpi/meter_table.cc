@@ -44,6 +44,7 @@ LAGGARD_TIMES MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
     if (bid.used && bid.purpose == purpose) return bid;
     if (worth(bid) < worth(*poorest)) poorest = &bid;
   }
+  changes_ += poorest->used ? 1 : 0;
   return *poorest = {.purpose = purpose, .used = true};
 }
 
@@ -58,8 +59,9 @@ LAGGARD_TIMES bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now)
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
   bid.epoch = epoch;
-  // In the meter that small calls share, undecided time would pass for waiting.
-  return bid.ticks >= price_ticks_ || bid.purpose.activity == paths::Activity::kUndecidedCall;
+  // In a shared meter, undecided time would pass for waiting, and untimed polls for work.
+  return bid.ticks >= price_ticks_ || bid.purpose.activity == paths::Activity::kUndecidedCall ||
+         bid.purpose.has_untimed_polls();
 }
 
 LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t now) {
@@ -71,6 +73,7 @@ LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t
 // Samples name the work in a shared meter, but nothing would name a call there.
 LAGGARD_TIMES int16_t MeterTable::award(paths::Purpose purpose) {
   warm_up_naming();
+  ++changes_;
   if (has_room()) return add_meter(purpose);
   if (!purpose.is_call()) return kNoMeter;
   purpose.after = paths::kNoSite;
@@ -87,6 +90,7 @@ LAGGARD_TIMES int16_t MeterTable::award(paths::Purpose purpose) {
 
   const int region = own_file_.try_region(meter, purpose.is_call());
   if (region < 0) return kNoMeter;
+  ++changes_;
   regions_[meter] = static_cast<int16_t>(region);
   file_.meters_used.store(++used_, std::memory_order_release);
 

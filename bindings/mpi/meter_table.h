@@ -41,22 +41,41 @@ class MeterTable {
 
   // Both count time that ended `now`, and return the meter that it belongs in.
   int16_t add_time(Bid& bid, int64_t ticks, int64_t now) {
-    if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
-      bid.meter = award(bid.purpose);
-    }
-    const int16_t number = meter_for(bid);
+    const int16_t number = settle(bid, ticks, now);
     if (number == kNoMeter) return number;
     paths::Meter& meter = file_.meters[number];
     meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
     return number;
   }
   int16_t count_visit(Bid& bid, int64_t ticks, int64_t now) {
-    const int16_t number = add_time(bid, ticks, now);
-    if (number == kNoMeter) return number;
+    const int16_t number = settle(bid, ticks, now);
+    if (number != kNoMeter) count_visit(number, ticks);
+    return number;
+  }
+  void count_visit(int16_t number, int64_t ticks) {
     paths::Meter& meter = file_.meters[number];
+    meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
     meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
     meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
-    return number;
+  }
+  // Counts such time towards the bid's own meter alone.
+  int16_t settle(Bid& bid, int64_t ticks, int64_t now) {
+    if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]]
+      bid.meter = award(bid.purpose);
+    return meter_for(bid);
+  }
+
+  // A short way to a bid that has no meter. It holds until changes() rises.
+  using OpenBid = uint16_t;
+  static constexpr OpenBid kNoBid = UINT16_MAX;
+  uint32_t changes() const { return changes_; }
+  OpenBid if_open(const Bid& bid) const { return bid.meter == kNoMeter ? &bid - bids_ : kNoBid; }
+  // Whether so much more time would surely earn it none. Only then may it be raised.
+  bool stays_open(OpenBid bid, int64_t ticks) const {
+    return bid == kNoBid || bids_[bid].ticks + ticks < std::max(price_ticks_, first_price_ticks_);
+  }
+  void raise(OpenBid bid, int64_t ticks) {
+    if (bid != kNoBid) bids_[bid].ticks += ticks;
   }
 
   // For a purpose whose time has a good name in another meter, so that its own is never free.
@@ -106,6 +125,7 @@ class MeterTable {
   const OwnPathFile& own_file_;
   uint32_t most_meters_;
   uint32_t used_ = 0;
+  uint32_t changes_ = 0;  // Meters that were given, and bids that gave way.
   int epoch_shift_;
   int64_t first_price_ticks_;
   int64_t price_ticks_ = 0;

@@ -9,6 +9,7 @@
 #include "laggard/tool.h"
 #include "path_file.h"
 #include "paths/polling_loop.h"
+#include "poll_gates.h"
 
 namespace laggard::mpi {
 
@@ -95,6 +96,7 @@ class OtherThread {
     if (pthread_getcpuclockid(pthread_self(), &clock) != 0) return;
     paths::PathFile& contents = file.contents();
     contents.callers[contents.callers_seen++ % std::size(contents.callers)] = ~clock >> 3;
+    close_gates();
   }
 
   void begin_waiting(const OwnPathFile& file, int64_t ticks, int64_t now) {

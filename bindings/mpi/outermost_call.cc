@@ -52,7 +52,6 @@ void give_up_call() {
 }
 
 LAGGARD_TIMES void before_step() {
-  if (timer != nullptr) warm_up_timing();
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
   note_step();
   if (counts_bytes) book_bytes();

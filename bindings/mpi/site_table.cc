@@ -1,8 +1,6 @@
 #include "site_table.h"
 
 #include <algorithm>
-#include <bit>
-#include <span>
 
 #include "address.h"
 #include "hash.h"
@@ -16,7 +14,6 @@ namespace {
 
 // Bounds the time of a call. Real codes had up to 48 paths with one instruction and depth.
 constexpr int kLongestSearch = 96;
-constexpr int kAddressBits = 48;  // Of a ReturnAddress.
 
 // Not memcpy, which a sanitizer in the program would stop at the first guard zone.
 // NOLINTNEXTLINE(readability-non-const-parameter)
@@ -44,24 +41,6 @@ LAGGARD_TIMES uint16_t SiteTable::find(const paths::Registers& caller, uint16_t 
   return guess;
 }
 
-// The agent has written the return addresses. Whatever they say, this reads only the own stack.
-LAGGARD_TIMES bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) const {
-  const paths::Site& known = file_.sites[site];
-  if (known.pc != pc || known.sp != sp) return false;
-  const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
-  const uint64_t first = known.first_return_address;
-  if (count == 0 || sp == 0 || first + count > paths::kMaxReturnAddresses) return true;
-  const auto* stack = pointer_at<const uint64_t>(sp);
-  const uint64_t last_word = (stack_.end() - sp) / sizeof *stack - 1;
-  uint64_t differences = 0;
-#pragma GCC unroll 4
-  for (const paths::ReturnAddress& expected : std::span(&file_.return_addresses[first], count)) {
-    const uint64_t word = std::min<uint64_t>(expected.words_above_sp, last_word);
-    differences |= stack[word] ^ std::bit_cast<uint64_t>(expected);
-  }
-  return differences << (64 - kAddressBits) == 0;
-}
-
 LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   uint16_t& bucket = buckets_[bucket_of(pc, sp)];
   uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
@@ -75,10 +54,10 @@ LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   if (used_ == paths::kMaxSites) return kNoSite;
   // A copy of the stack and a meter are likely to follow.
   const uint32_t copied = file_.stacks_copied.load(std::memory_order_relaxed);
-  warm_up_pages(&file_.stacks[copied % paths::kStackCopies], sizeof(paths::StackCopy));
+  warm_up_pages(&file_.stacks[copied % paths::kStackCopies], paths::kFirstInstalmentBytes);
   if (sp != 0)
     warm_up_pages(pointer_at<const char>(sp),
-                  std::min<uint64_t>(stack_.end() - sp, paths::kStackCopyBytes));
+                  std::min<uint64_t>(stack_.end() - sp, paths::kFirstInstalmentBytes));
   warm_up_naming();
   const uint16_t site = used_++;
   file_.sites[site].pc = pc;
@@ -87,22 +66,26 @@ LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   links_[site] = {.next_in_bucket = bucket,
                   .first_alike = alike,
                   .last_successor = kNoSite,
-                  .copied = false,
+                  .copied = Copied::kNothing,
                   .has_alike = false};
   links_[site].has_alike = links_[alike].has_alike = alike != site;
   return bucket = site;
 }
 
 LAGGARD_TIMES void SiteTable::try_to_copy_stack(uint16_t site, const paths::Registers& caller,
-                                                bool matters) {
+                                                bool matters, bool is_cold) {
   const uint32_t copied = file_.stacks_copied.load(std::memory_order_relaxed);
   const uint32_t waiting = copied - file_.stacks_unwound.load(std::memory_order_acquire);
   if (waiting >= (matters ? paths::kStackCopies : paths::kStackCopies / 2)) return;
-  links_[site].copied = true;
+  const bool takes_top = is_cold && links_[site].copied == Copied::kNothing;
+  links_[site].copied = Copied::kAll;
   if (!stack_.holds(caller.sp)) return;
 
   paths::StackCopy& copy = file_.stacks[copied % paths::kStackCopies];
-  const uint64_t bytes = std::min<uint64_t>(stack_.end() - caller.sp, paths::kStackCopyBytes);
+  const uint64_t whole = std::min<uint64_t>(stack_.end() - caller.sp, paths::kStackCopyBytes);
+  const uint64_t bytes =
+      takes_top ? std::min<uint64_t>(whole, paths::kFirstInstalmentBytes) : whole;
+  if (bytes < whole) links_[site].copied = Copied::kTop;
   copy.registers = caller;
   copy.site = site;
   copy.bytes = static_cast<uint32_t>(bytes);

@@ -2,6 +2,11 @@
 // only.
 #pragma once
 
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "address.h"
 #include "hash.h"
 #include "own_stack.h"
 #include "paths/layout.h"
@@ -18,6 +23,31 @@ class SiteTable {
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
   bool is_empty() const { return used_ == 0; }
+  // It rises whenever what this table says of a known site may have changed.
+  uint32_t changes() const { return used_ + file_.stacks_unwound.load(std::memory_order_relaxed); }
+  // Whether the agent has had all that it needs to tell that site's path from others.
+  bool is_settled(uint16_t site) const {
+    return links_[site].copied == Copied::kAll &&
+           file_.sites[site].return_addresses.load(std::memory_order_relaxed) > 0;
+  }
+
+  // The agent has written the return addresses. Whatever they say, this reads only the own stack.
+  [[gnu::always_inline]] bool matches(uint16_t site, uint64_t pc, uint64_t sp) const {
+    const paths::Site& known = file_.sites[site];
+    if (known.pc != pc || known.sp != sp) return false;
+    const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
+    const uint64_t first = known.first_return_address;
+    if (count == 0 || sp == 0 || first + count > paths::kMaxReturnAddresses) return true;
+    const auto* stack = pointer_at<const uint64_t>(sp);
+    const uint64_t last_word = (stack_.end() - sp) / sizeof *stack - 1;
+    uint64_t differences = 0;
+#pragma GCC unroll 1
+    for (const paths::ReturnAddress& expected : std::span(&file_.return_addresses[first], count)) {
+      const uint64_t word = std::min<uint64_t>(expected.words_above_sp, last_word);
+      differences |= stack[word] ^ std::bit_cast<uint64_t>(expected);
+    }
+    return differences << (64 - kAddressBits) == 0;
+  }
 
   // What a search for that caller reads first.
   [[gnu::always_inline]] void warm_up_search(const paths::Registers& caller) const {
@@ -61,28 +91,30 @@ class SiteTable {
     return links_[site].first_alike;
   }
 
-  // Hands the agent a copy of the stack, if it has none for this site and there is room. Half of
-  // the room is kept for sites that are known to matter.
-  void copy_stack(uint16_t site, const paths::Registers& caller, bool matters) {
-    if (site != paths::kNoSite && !links_[site].copied) [[unlikely]]
-      try_to_copy_stack(site, caller, matters);
+  // Hands the agent a copy of the stack, if it lacks one for this site and there is room. Half of
+  // the room is kept for sites that are known to matter. A site's first call has much else to do,
+  // so if it `is_cold` it copies only the top of the stack, and the next copies all of it.
+  void copy_stack(uint16_t site, const paths::Registers& caller, bool matters, bool is_cold) {
+    if (site != paths::kNoSite && links_[site].copied != Copied::kAll) [[unlikely]]
+      try_to_copy_stack(site, caller, matters, is_cold);
   }
 
  private:
+  enum class Copied : uint8_t { kNothing, kTop, kAll };
   struct Links {
     uint16_t next_in_bucket;
     uint16_t first_alike;
     uint16_t last_successor;
-    bool copied;
+    Copied copied;
     bool has_alike;
   };
 
   static constexpr int kBucketBits = 12;
+  static constexpr int kAddressBits = 48;  // Of a ReturnAddress.
 
   static uint32_t bucket_of(uint64_t pc, uint64_t sp) { return hash(pc ^ (sp << 20), kBucketBits); }
-  bool matches(uint16_t site, uint64_t pc, uint64_t sp) const;
   uint16_t search(uint64_t pc, uint64_t sp);
-  void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters);
+  void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters, bool is_cold);
 
   paths::PathFile& file_;
   OwnStack& stack_;

@@ -2,38 +2,38 @@
 // thread only.
 #pragma once
 
+#include "recorder/library/clock.h"
 #include "recorder/library/places.h"
 
 #define LAGGARD_TIMES [[gnu::section("laggard_timing")]]
+// That of a call by habit lies apart, since it needs nothing of the rest.
+#define LAGGARD_REPEATS [[gnu::section("laggard_habit")]]
 
-// The linker defines these two.
+// The linker defines these.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_timing[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_timing[];
+extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_habit[];
+extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_habit[];
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace laggard::mpi {
 
-// What a timed call reads first lies together too. Set-up fills it in.
-struct Warmth {
-  CallsPlaces places;
-  int64_t used_at = 0;  // In ticks: the last call's.
-  bool counts_cycles = false;
-};
-[[gnu::visibility("hidden")]] extern constinit Warmth warmth;
+// The clock that the short ways read, without asking which the recorder has.
+#ifdef __x86_64__
+inline constexpr ClockSource kQuickClock = ClockSource::kCycleCounter;
+inline int64_t quick_ticks() { return static_cast<int64_t>(__builtin_ia32_rdtsc()); }
+#else
+inline constexpr ClockSource kQuickClock = ClockSource::kMonotonic;
+inline int64_t quick_ticks() { return clock_ns(CLOCK_MONOTONIC); }
+#endif
 
-// Fetches those places, if the last call was long ago.
-void warm_up_for_call();
-
-// A timed call begins with this.
-[[gnu::always_inline]] inline void warm_up_timing() {
-  warm_up(&warmth, sizeof warmth);
-  warm_up_for_call();
-}
+// Set-up fills it in.
+[[gnu::visibility("hidden")]] extern constinit CallsPlaces places;
 
 [[gnu::always_inline]] inline void warm_up_naming() {
-  warmth.places.naming.fetch_pages();
-  warmth.places.naming.fetch_lines();
+  places.naming.fetch_pages();
+  places.naming.fetch_lines();
 }
 
 }  // namespace laggard::mpi

@@ -58,6 +58,8 @@ class Names {
   Name* within(Region region, Name& function);
   // The time for which a function was blocked between two polls, in a call that awaits an event.
   Name* rest_in(Name& function);
+  // Time in a function that may have been its untimed polls, or a loop's waiting between them.
+  Name* polling_in(Name& function) { return within(undecided("polling"), function); }
   // That part of a routine's wait which belongs to one phase.
   Name* wait_in_phase(Name& wait, Name& phase);
   // Gives the wait of all phases that parent, unless more time speaks for another. Null undoes it.

@@ -38,6 +38,7 @@ Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
     if (purpose.after == kNoSite) purpose.after = purpose.before;
     stretch.name = name_of(purpose, ns);
     stretch.outer = name_of(purpose, ns, /*may_leave=*/purpose.activity == Activity::kWork);
+    if (purpose.has_untimed_polls()) stretch.outer = names_.polling_in(*stretch.name);
     stretch.named_ns = ns;
   }
   return stretch;

@@ -120,6 +120,24 @@ void WatchedProcess::note_mixed_callers() {
   }
 }
 
+// Either end of a stall lies between two samples.
+void WatchedProcess::note_stalls_amid_polls() {
+  for (const auto& [stall, name] :
+       collector_.take_stalls(looked_ns_ - static_cast<int64_t>(period_ns_))) {
+    for (Name* own : {whole_of(name), name}) names_.offer(*own, stall.ns() / period_ns_);
+    uncertainty_.add_range(*whole_of(name), 2 * static_cast<double>(collector_.period_ns()));
+    history_.settle({stall.meter, stall.begin_ns, stall.end_ns, Naming::Earlier::Kind::kVisit,
+                     split_of(all_in(name), *name)});
+    has_new_history_ = true;
+  }
+}
+
+bool WatchedProcess::has_untimed_polls() const {
+  double ns = log_.purpose().has_untimed_polls() ? log_.present().ns() : 0;
+  for (const Use& use : profile_.uses()) ns += use.purpose.has_untimed_polls() ? use.recent_ns : 0;
+  return ns > kLeastDoubt * period_ns_;
+}
+
 // A pause that was spent in the queue for a core is named as the call around it is.
 void WatchedProcess::note_lost_cores() {
   using Kind = Naming::Earlier::Kind;
