@@ -109,7 +109,8 @@ So false facts fell from 29 in 1,000 to 6 and 9. **The aim of 3 is missed**, and
 
 Three of the first six were the oracle's mistakes: it compared dead ranks, and misread one sentence. The other three, and seven of the next nine, have been mended and are in `tests/test_oracle_facts.py`. No fresh set was scored after that.
 In the eighth, ticks make a region of every third step look like a regrid. That is a diagnosis, so it now has a sentence of its own that says "probably", and is as wrong as before.
-The ninth is open, and an expected failure there: `stragglers` lists a stall that runs on into a rise of all ranks, and so does not fall back.
+In the ninth, `stragglers` listed four steps of a stall of seven, whose last three lay in a rise of all ranks. Both searches pass over steps that are slow for all, so that steps of unequal length are compared with their like, and so the stall seemed to have ended.
+Now one test, `Spell::falls_to`, holds every long spell against the very next steps on both sides: by its rank's decoded values, or by the exact mean where nothing is decoded.
 
 The pass makes large runs nearly as true in their facts, and no better in their estimates. They still name fewer causes, and their savings are off twofold over twice as often.
 

@@ -49,7 +49,6 @@ def test_no_fact_is_false(seed):
     assert marks.false_facts == [] and marks.true > 0
 
 
-@pytest.mark.xfail(reason="journal/facts-and-estimates.md")
 def test_no_stall_is_listed_that_runs_into_a_rise_of_all():
     assert score.mark(697000010, LAGGARD, WRITER, commands=["stragglers"]).false_facts == []
 

@@ -125,8 +125,14 @@ bool Digests::uphold(const Spell& spell, StepRange steps) const {
   // The writer saw all of this one, and both of its sides.
   const StepRange block = trace_.block(trace_.blocks(steps).first).steps();
   if (steps.count <= kSideSteps && spell.ratio() >= kSevereRatio &&
-      steps.first >= block.first + kBriefSteps && steps.end() + kBriefSteps <= block.end())
-    return true;
+      steps.first >= block.first + kBriefSteps && steps.end() + kBriefSteps <= block.end()) {
+    // But it passes over steps that were slow for all.
+    const auto falls_in = [&](StepRange side) {
+      return spell.falls_to(usual_peak(side, spell.column, 0.5).mean_ns);
+    };
+    return falls_in(widened_by(steps, kSoonSteps).within({0, steps.first})) &&
+           falls_in({steps.end(), kSoonSteps});
+  }
   const auto tops = [&](StepRange side) {
     const double slowest_ns = usual_peak(side, spell.column, 0.5).slowest_ns;
     return slowest_ns > 0 && spell.per_step(spell.ns) >= kLeastRise * slowest_ns;

@@ -15,6 +15,8 @@ namespace laggard::analysis {
 inline constexpr uint64_t kBriefSteps = 3;
 // A spell's surroundings are this many steps on each side.
 inline constexpr uint64_t kSideSteps = 8;
+// A long stall is over within so many steps.
+inline constexpr size_t kSoonSteps = 5;
 // Two figures are alike if they are within this ratio of each other.
 inline constexpr double kLikeness = 1.5;
 // Anything less than this ratio over a usual time is no rise.
@@ -54,6 +56,11 @@ struct Spell {
   }
   double per_step(int64_t sum_ns) const {
     return static_cast<double>(sum_ns) / static_cast<double>(steps.count);
+  }
+  // Whether it has an edge towards steps that take `side_ns` each. A long spell that runs on into a
+  // rise of all ranks has none there, and nothing shows when it ended.
+  bool falls_to(double side_ns) const {
+    return steps.count <= kBriefSteps || side_ns < per_step(ns - (ns - usual_ns) / 3);
   }
 };
 

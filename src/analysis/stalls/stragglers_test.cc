@@ -102,6 +102,18 @@ TEST(Stragglers, MergeStepsAcrossBlocksAndRanksOfAHost) {
   }
 }
 
+TEST(Stragglers, ALongSpellThatRunsIntoARiseOfAllIsNotSaidToEndThere) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {80, 7}, {49, 1}, {1, 1}, 4);
+  slow_down(grid, {84, 15}, {0, kCalm.ranks}, {1, 1}, 20);
+  slow_down(grid, {20, 4}, {9, 1}, {1, 1}, 4);
+  for (const double most_values : {kUsualSearchValues, kStoredOnly}) {
+    const std::vector<Episode> found = episodes_of(grid, {}, most_values);
+    EXPECT_THAT(found, ::testing::Contains(is({20, 4}, {9, 1})));
+    EXPECT_THAT(found, ::testing::Not(::testing::Contains(is({80, 4}, {49, 1}))));
+  }
+}
+
 TEST(Stragglers, LongMildSpellsAreListedWherever) {
   for (const StepRange steps : {StepRange{70, 48}, {41, 48}, {64, 48}, {16, 48}, {33, 110}}) {
     for (const Range<size_t> regions : {kAllWork, {1, 1}}) {

@@ -27,8 +27,6 @@ constexpr double kMostErrorShare = 0.2;
 
 // Earlier writers stored moving load among their stalls.
 constexpr uint32_t kFirstFormatThatKnowsLoad = 4;
-// A long stall is over within so many steps.
-constexpr size_t kSoonSteps = 5;
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
 // And over one in so many must have been spared, to show how long it was without a stall.
@@ -74,7 +72,9 @@ class GroupSearch {
         spells.push_back(spell);
     }
     spells.erase(std::remove_if(spells.begin() + first, spells.end(),
-                                [&](const Spell& of) { return is_edge_of_seldom_load(of); }),
+                                [&](const Spell& of) {
+                                  return is_edge_of_seldom_load(of) || !has_both_edges(of);
+                                }),
                  spells.end());
   }
 
@@ -249,6 +249,22 @@ class GroupSearch {
     const auto [less, more] = std::minmax({spell.ratio(), spell.ns * others / (others_ns + 1)});
     return less >= kLikeness && more >= kSevereRatio &&
            (planes.size() > kBriefSteps || spell.ratio() >= kRatioBeyondNoise);
+  }
+
+  // The other tests pass over steps that were slow for all. This one takes the very next.
+  bool has_both_edges(const Spell& spell) const {
+    const Range<size_t> own = planes_of(spell);
+    const size_t place = levels_.place_of(spell.rank);
+    const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
+    const double share_run = 1.0 * filtered(indexes(own.first, own.end()), ran).size() / own.count;
+    return std::ranges::all_of(std::array{-1, 1}, [&](int direction) {
+      std::vector<double> near_ns;
+      for (size_t plane = (direction < 0 ? own.first : own.end() - 1) + direction;
+           plane < planes_.size() && near_ns.size() < kSoonSteps; plane += direction) {
+        if (ran(plane)) near_ns.push_back(levels_.ns(spell.column, plane, place));
+      }
+      return spell.falls_to(share_run * quantile(near_ns, 0.5));
+    });
   }
 
   // In a region that skips steps, load may pass over a rank in one or two of its runs. It is then
