@@ -139,10 +139,8 @@ class BlockRereader {
   void add(Sheet& sheet, size_t place, size_t column, size_t first_rank,
            std::span<const int64_t> ns) {
     const Question& question = questions_[sheet.question];
-    if (std::ranges::binary_search(question.columns, column)) {
-      float* const into = &sheet.lines[place][first_rank];
-      std::transform(ns.begin(), ns.end(), into, into, std::plus<float>());
-    }
+    if (std::ranges::binary_search(question.columns, column))
+      add_line(ns, std::span(sheet.lines[place]).subspan(first_rank));
     const auto lead = std::ranges::lower_bound(question.lead_columns, column);
     if (lead == question.lead_columns.end() || *lead != column) return;
     const double lead_ns = dot(ns, &sheet.signs[first_rank]);

@@ -1,6 +1,9 @@
 #include "analysis/patterns/statistics.h"
 
+#include <boost/sort/spreadsort/float_sort.hpp>
+
 #include <bit>
+#include <cstring>
 
 #include "model/vectorised.h"
 
@@ -22,7 +25,73 @@ LAGGARD_VECTORISED int32_t most_bits(std::span<const float> values) {
   return most;
 }
 
+LAGGARD_VECTORISED int32_t least_bits(std::span<const float> values) {
+  int32_t least = INT32_MAX;
+  for (const float value : values) least = std::min(least, std::bit_cast<int32_t>(value));
+  return least;
+}
+
+constexpr size_t kLanes = 8;
+using Floats = float __attribute__((vector_size(kLanes * sizeof(float))));
+using Doubles = double __attribute__((vector_size(kLanes * sizeof(double))));
+
+// Without `b`, it is the sum of `a`.
+LAGGARD_VECTORISED double add_products(std::span<const float> a, const float* b) {
+  Doubles sums = {};
+  size_t i = 0;
+  for (Floats some, others; i + kLanes <= a.size(); i += kLanes) {
+    std::memcpy(&some, &a[i], sizeof some);
+    if (b != nullptr) {
+      std::memcpy(&others, &b[i], sizeof others);
+      some *= others;
+    }
+    sums += __builtin_convertvector(some, Doubles);
+  }
+  double all = sums[0];
+  for (; i < a.size(); ++i) all += b != nullptr ? a[i] * b[i] : a[i];
+  for (size_t lane = 1; lane < kLanes; ++lane) all += sums[lane];
+  return all;
+}
+
+LAGGARD_VECTORISED void add_floats(std::span<const float> line, float times,
+                                   float* __restrict sums) {
+  for (size_t i = 0; i < line.size(); ++i) sums[i] += times * line[i];
+}
+
+LAGGARD_VECTORISED void add_to_doubles(std::span<const float> line, double times,
+                                       double* __restrict sums) {
+  for (size_t i = 0; i < line.size(); ++i) sums[i] += times * line[i];
+}
+
+LAGGARD_VECTORISED void add_integers(std::span<const int64_t> line, float* __restrict sums) {
+  for (size_t i = 0; i < line.size(); ++i) sums[i] += static_cast<float>(line[i]);
+}
+
 }  // namespace
+
+double sum_of_floats(std::span<const float> values) { return add_products(values, nullptr); }
+
+double dot_of_floats(std::span<const float> a, std::span<const float> b) {
+  return add_products(a, b.data());
+}
+
+void add_line(std::span<const float> line, std::span<float> sums, float times) {
+  add_floats(line, times, sums.data());
+}
+
+void add_line(std::span<const float> line, std::span<double> sums, double times) {
+  add_to_doubles(line, times, sums.data());
+}
+
+void add_line(std::span<const int64_t> line, std::span<float> sums) {
+  add_integers(line, sums.data());
+}
+
+void sort_times(std::span<float> values) {
+  boost::sort::spreadsort::float_sort(values.begin(), values.end());
+}
+
+float smallest(std::span<const float> values) { return std::bit_cast<float>(least_bits(values)); }
 
 float largest(std::span<const float> values) { return std::bit_cast<float>(most_bits(values)); }
 

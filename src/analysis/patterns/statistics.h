@@ -7,6 +7,7 @@
 #include <numbers>
 #include <numeric>
 #include <span>
+#include <type_traits>
 #include <vector>
 
 #include "model/quantile.h"
@@ -29,13 +30,38 @@ double sum_over(size_t count, const Term& term) {
   return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
-double sum(const auto& values) {
-  return sum_over(values.size(), [&](size_t i) { return values[i]; });
+// The same bits as sum_over() gives, with the processor's widest vectors.
+double sum_of_floats(std::span<const float> values);
+double dot_of_floats(std::span<const float> a, std::span<const float> b);
+
+template <typename Values>
+concept LineOfFloats = std::is_convertible_v<const Values&, std::span<const float>>;
+
+template <typename Values>
+double sum(const Values& values) {
+  if constexpr (LineOfFloats<Values>) {
+    return sum_of_floats(values);
+  } else {
+    return sum_over(values.size(), [&](size_t i) { return values[i]; });
+  }
 }
 
-double dot(const auto& a, const auto& b) {
-  return sum_over(a.size(), [&](size_t i) { return a[i] * b[i]; });
+template <typename A, typename B>
+double dot(const A& a, const B& b) {
+  if constexpr (LineOfFloats<A> && LineOfFloats<B>) {
+    return dot_of_floats(a, b);
+  } else {
+    return sum_over(a.size(), [&](size_t i) { return a[i] * b[i]; });
+  }
 }
+
+// Adds so many times a line to as many of the `sums`.
+void add_line(std::span<const float> line, std::span<float> sums, float times = 1);
+void add_line(std::span<const float> line, std::span<double> sums, double times);
+void add_line(std::span<const int64_t> line, std::span<float> sums);
+
+// Several times quicker than std::sort for a line of many ranks.
+void sort_times(std::span<float> values);
 
 // Zero for no values, as are the others.
 double median(const auto& values) {
@@ -46,6 +72,7 @@ double mean(const auto& values) { return values.empty() ? 0 : sum(values) / valu
 
 // Of values that are not negative.
 float largest(std::span<const float> values);
+float smallest(std::span<const float> values);
 
 // Whether one of the values lies from `least` up to `most`.
 inline bool has_any(std::span<const float> sorted, double least, double most) {

@@ -31,14 +31,10 @@ struct Fit {
   std::vector<double> misfits_ns = {};  // The first figure, by meeting.
 };
 
-// Gives `model` its `met` in these planes. Every slow transfer counts as misfit, since the wrong
-// partners would otherwise explain any wait, and `misfit_ns` goes by squares.
-Fit try_partners(const Input& input, WaitModel model, std::span<const uint32_t> planes);
-
 // For a model whose meetings are all barriers, of which only the last has waits.
 Fit try_barriers(const Input& input, WaitModel model);
 
-// As try_partners(), but in all planes, and with the slow transfers told apart.
+// Gives `model` its `met` in all planes, and tells the slow transfers apart.
 Fit follow_waits(const Input& input, WaitModel model);
 
 }  // namespace laggard::analysis
