@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kScreenRows = 3;
 constexpr size_t kPageRows = 10;
+constexpr int kKeptBytes = 128 << 20;
 
 struct Flags {
   TraceFlags trace;
@@ -70,7 +71,8 @@ Answer answer(const Flags& flags, std::span<const query::Subject> jobs) {
 }
 
 int run(const Flags& flags) {
-  return_freed_memory();
+  // Lines of the sample are copied and freed again and again.
+  keep_freed_memory(kKeptBytes);
   // In `report --html T.lag`, what follows the flag is the trace.
   const bool page_is_trace = !flags.trace.named() && flags.page.ends_with(".lag");
   const std::string name = page_is_trace ? flags.page : flags.trace.name();

@@ -150,9 +150,10 @@ Stalls stalls_in(const Replay& replay, const Peers& peers, size_t column) {
         static_cast<float>(median(noise) + chance_deviations(kFewRanks) * spread(noise));
     noises_ns[place] = noise_ns;
     Stalls own;
-    for (size_t i = 0; i < above.size() && replay.weights()[plane] > 0; ++i) {
-      if (above[i] > std::max<double>(noise_ns, least_ns))
-        own.push_back({plane, peers.ranks[i], column, above[i], noise_ns});
+    const double most_ns = std::max<double>(noise_ns, least_ns);
+    if (replay.weights()[plane] == 0 || largest(above) <= most_ns) return own;
+    for (size_t i = 0; i < above.size(); ++i) {
+      if (above[i] > most_ns) own.push_back({plane, peers.ranks[i], column, above[i], noise_ns});
     }
     return own;
   }));

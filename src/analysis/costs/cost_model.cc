@@ -8,6 +8,7 @@
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
+#include "model/vectorised.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -105,6 +106,24 @@ std::vector<double> solve(const Matrix& equations, std::vector<size_t> free) {
   return solve(equations, std::move(free));
 }
 
+LAGGARD_VECTORISED void multiply(std::span<const double> a, const double* b,
+                                 double* __restrict products) {
+  for (size_t i = 0; i < a.size(); ++i) products[i] = a[i] * b[i];
+}
+
+LAGGARD_VECTORISED void take_part(std::span<const double> term, double part,
+                                  double* __restrict left) {
+  for (size_t i = 0; i < term.size(); ++i) left[i] -= part * term[i];
+}
+
+LAGGARD_VECTORISED void reweigh(std::span<const double> misses_ns, const double* given,
+                                double least_ns, double* __restrict weights) {
+  for (size_t i = 0; i < misses_ns.size(); ++i) {
+    const double miss_ns = std::abs(misses_ns[i]);
+    weights[i] = given[i] / (miss_ns < least_ns ? least_ns : miss_ns);
+  }
+}
+
 // The least absolute misses, on which a few slow ranks have next to no pull. No part is negative.
 Cost fit_together(const Points& points, std::span<const size_t> counts, bool has_fixed = true) {
   const size_t size = points.ns.size();
@@ -118,19 +137,16 @@ Cost fit_together(const Points& points, std::span<const size_t> counts, bool has
   std::vector<double> weights = points.weights, line(size);
   for (int round = 0; round < kRounds; ++round) {
     const Matrix equations = mapped(unknowns, [&](size_t row) {
-      std::ranges::transform(weights, terms[row], line.begin(), std::multiplies{});
-      return mapped(terms, [&](std::span<const double> term) {
-        return sum_over(size, [&](size_t i) { return line[i] * term[i]; });
-      });
+      multiply(weights, terms[row].data(), line.data());
+      return mapped(terms, [&](std::span<const double> term) { return dot(line, term); });
     });
     const std::vector<double> parts = solve(equations, unknowns);
     line = points.ns;
     for (const size_t of : unknowns) {
       (of == 0 ? cost.fixed_ns : cost.unit_ns[counts[of - 1]]) = parts[of];
-      for (size_t i = 0; i < size; ++i) line[i] -= parts[of] * terms[of][i];
+      take_part(terms[of], parts[of], line.data());
     }
-    for (size_t i = 0; i < size; ++i)
-      weights[i] = points.weights[i] / std::max(std::abs(line[i]), least_ns);
+    reweigh(line, points.weights.data(), least_ns, weights.data());
   }
   return cost;
 }

@@ -40,7 +40,9 @@ std::vector<Outlier> find_outliers(std::vector<std::vector<float>> lines, size_t
   }
   auto stretches =
       mapped(all_but({}, lines[0].size()), [&](uint32_t of) { return best_stretch(lines, of); });
-  std::ranges::stable_sort(stretches, std::greater{}, &Stretch::excess);
+  const auto even = std::stable_partition(stretches.begin(), stretches.end(),
+                                          [](const Stretch& of) { return of.excess > 0; });
+  std::ranges::stable_sort(stretches.begin(), even, std::greater{}, &Stretch::excess);
   size_t count = most;
   const auto is_plain = [&](const Stretch& of) {
     return of.lines.count >= std::max<double>(kLeastLines, kLargeLoss * lines.size()) &&

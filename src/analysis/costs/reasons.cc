@@ -1,5 +1,7 @@
 #include "analysis/costs/reasons.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -25,14 +27,14 @@ constexpr double kFarDeviations = 5;
 // One group's costs, and its findings.
 class Judge {
  public:
-  Judge(const CountSample& counts, const Peers& peers, std::span<const SlowTransfers> transfers,
-        std::vector<Finding>& findings)
+  Judge(const CountSample& counts, const Peers& peers, std::vector<Cost> costs,
+        std::span<const SlowTransfers> transfers, std::vector<Finding>& findings)
       : counts_(counts),
         trace_(counts.input.trace),
         peers_(peers),
         transfers_(transfers),
         findings_(findings),
-        costs_(fit_costs(counts, peers)),
+        costs_(std::move(costs)),
         unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {}
 
   void explain_findings() {
@@ -172,13 +174,15 @@ class Judge {
   void add_each(Unit unit, const auto& figures, const auto& reason_for) {
     if (unit == Unit::kHost && trace_.hosts().of_rank.empty()) return;
     const std::vector<uint32_t> all = counts_.staying(counts_.planes(), peers_.ranks);
-    std::map<uint32_t, std::vector<uint32_t>> by_unit;  // Places in `all`.
+    // Places in `all`.
+    std::vector<boost::container::small_vector<uint32_t, 2>> units(
+        unit == Unit::kHost ? trace_.hosts().names.size() : all.size());
     for (uint32_t i = 0; i < all.size(); ++i)
-      by_unit[unit == Unit::kHost ? trace_.hosts().of_rank[all[i]] : i].push_back(i);
-    std::erase_if(by_unit, [&](const auto& of) {
-      return std::ranges::any_of(of.second, [&](size_t i) { return is_named(all[i], true); });
+      units[unit == Unit::kHost ? trace_.hosts().of_rank[all[i]] : i].push_back(i);
+    std::erase_if(units, [&](const auto& of) {
+      return of.empty() ||
+             std::ranges::any_of(of, [&](size_t i) { return is_named(all[i], true); });
     });
-    const auto units = mapped(by_unit, [](const auto& of) { return of.second; });
     auto lines = query::parallel_map(counts_.planes().size(), [&](size_t i) {
       return mapped(units, [line = figures(counts_.planes()[i], all)](const auto& places) {
         return static_cast<float>(sum_of(places, [&](size_t of) { return line[of]; }) /
@@ -492,26 +496,28 @@ class Judge {
 
 }  // namespace
 
-void add_reasons(const Input& input, std::vector<Finding>& findings) {
+Reasons::Reasons(const Input& input) {
   if (input.trace.counts().empty()) return;
-  const CountSample counts(input);
+  const CountSample& counts = counts_.emplace(input);
   if (counts.planes().empty()) return;
-  std::vector<SlowTransfers> transfers;
-  bool knows_partners = false;
+  costs_ = mapped(input.groups, [&](const Peers& of) { return fit_costs(counts, of); });
   if (std::ranges::count(input.trace.counts(), kBytesSent) > 0) {
     const Waits waits = learn_waits(input);
-    knows_partners = waits.are_reproduced;
-    transfers =
+    knows_partners_ = waits.are_reproduced;
+    transfers_ =
         find_slow_links(input, waits.by_wait.value_or(waits.models[0]).meetings, Hidden::kIncluded)
             .transfers;
   }
-  for (const Peers& peers : input.groups) {
-    Judge judge(counts, peers, transfers, findings);
+}
+
+void Reasons::add_to(std::vector<Finding>& findings) const {
+  for (size_t group = 0; counts_ && group < costs_.size(); ++group) {
+    Judge judge(*counts_, counts_->input.groups[group], costs_[group], transfers_, findings);
     judge.explain_findings();
     judge.add_outliers();
     judge.add_balanced_hosts();
     // Otherwise a host may only be waiting for a partner that the model lacks.
-    if (knows_partners) judge.add_hidden_links();
+    if (knows_partners_) judge.add_hidden_links();
   }
 }
 

@@ -48,8 +48,8 @@ TEST(Facts, FiguresOfOnlySomeStepsSaySo) {
   EXPECT_THAT(
       answer.text(),
       HasSubstr(
-          "took 50% longer than the others in solve throughout. That was measured in 512 steps"));
-  EXPECT_EQ(count_of(answer.finding().claim.value().steps), 512U);
+          "took 50% longer than the others in solve throughout. That was measured in 256 steps"));
+  EXPECT_EQ(count_of(answer.finding().claim.value().steps), 256U);
   EXPECT_THAT(Answer(program.trace(), {}, kFewSteps).text(), Not(HasSubstr("was measured")));
 }
 

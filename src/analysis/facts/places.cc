@@ -75,6 +75,7 @@ std::vector<Question> questions_of_load(const Run& run, const Finding& finding,
   std::vector<Question> questions(finding.path.size() + 1, all);
   for (const size_t i : indexes(finding.path.size()))
     questions[i].moments = moments_in(run.series, finding.path[i].steps);
+  questions.back().asks_only_for_totals = true;
   if (finding.kind == Kind::kFront || finding.kind == Kind::kMovingLoad)
     questions.back().moments = filtered(moments_in(run.series, {&finding.steps, 1}),
                                         [&](uint32_t of) { return !run.has_a_stop({of}); });

@@ -14,7 +14,9 @@ namespace laggard::analysis {
 namespace {
 
 // However large they are, a question is answered from so many blocks.
-constexpr size_t kLeastBlocks = 8;
+constexpr size_t kLeastBlocks = 4;
+// And from so many times more if it needs only their levels, which take a tenth of the time.
+constexpr size_t kLevelsPerValues = 2;
 // A few ranks in question are those that decoding keeps best, so each takes only this share as much
 // of what the decoded values lack as another rank does.
 constexpr float kShareOfNamed = 0.2F;
@@ -29,7 +31,8 @@ struct Sheet {
   std::vector<uint32_t> moments = {};
   size_t first_place = 0;  // Of those among all that are read for the question.
   std::vector<Line> lines = {};
-  Line signs = {};  // By rank: its weight in the difference between the means of the two sides.
+  Line totals = {};  // Over all of its moments, if it has no lines.
+  Line signs = {};   // By rank: its weight in the difference between the means of the two sides.
   Readings readings = {};
   std::vector<Detail> details = {};
 };
@@ -93,35 +96,98 @@ void note_rises(const Question& question, Sheet& sheet) {
   });
 }
 
+// Whether the exact lists have the slowest of the ranks that it asks about.
+bool levels_can_answer(const query::Trace& trace, const Question& question) {
+  return question.asks_only_for_totals && question.peers.size() == trace.ranks() &&
+         (question.columns.size() == 1 || question.columns == work_columns(trace));
+}
+
 class BlockRereader {
  public:
   BlockRereader(const query::Trace& trace, const Series& series,
-                std::span<const Question> questions, size_t block)
-      : trace_(trace), series_(series), questions_(questions), reader_(trace, block) {}
+                std::span<const Question> questions, const Sample* decoded, size_t block)
+      : trace_(trace),
+        series_(series),
+        questions_(questions),
+        decoded_(decoded),
+        reader_(trace, block) {}
 
   void fill(std::vector<Sheet>& sheets) {
-    for (Sheet& sheet : sheets) prepare(sheet);
+    std::vector<Sheet*> by_values;
+    for (Sheet& sheet : sheets) {
+      if (takes_levels(sheet)) {
+        fill_from_levels(sheet);
+        continue;
+      }
+      prepare(*by_values.emplace_back(&sheet));
+      is_decoded(sheet) ? copy_from_sample(sheet) : ask_for(sheet);
+    }
     part_.columns = {columns_.begin(), columns_.end()};
-    query::parallel_for(trace_.tiling().tiles(), [&](size_t tile) {
+    query::parallel_for(part_.planes.any() ? trace_.tiling().tiles() : 0, [&](size_t tile) {
       query::decode_finest(reader_, tile, part_,
                            [&](size_t row, size_t column, std::span<const int64_t> ns) {
                              for (const auto& [sheet, place] : places_.at(row))
                                add(*sheet, place, column, tile * trace_.tiling().tile_ranks, ns);
                            });
     });
-    for (Sheet& sheet : sheets) {
-      query::parallel_for(sheet.moments.size(), [&](size_t place) { finish(sheet, place); });
-      if (questions_[sheet.question].asks_for_rises) note_rises(questions_[sheet.question], sheet);
+    for (Sheet* sheet : by_values) {
+      query::parallel_for(sheet->moments.size(), [&](size_t place) { finish(*sheet, place); });
+      if (const Question& question = questions_[sheet->question]; question.asks_for_rises)
+        note_rises(question, *sheet);
     }
   }
 
  private:
-  void prepare(Sheet& sheet) {
+  bool takes_levels(const Sheet& sheet) const {
+    return decoded_ != nullptr && levels_can_answer(trace_, questions_[sheet.question]) &&
+           sheet.moments.size() == reader_.summary().finest().planes();
+  }
+
+  // The series has each step's slowest rank and mean.
+  void fill_from_levels(Sheet& sheet) const {
+    const std::vector<size_t>& columns = questions_[sheet.question].columns;
+    sheet.totals.resize(trace_.ranks());
+    query::parallel_for(trace_.tiling().tiles(), [&](size_t tile) {
+      const std::span own = std::span(sheet.totals).subspan(tile * trace_.tiling().tile_ranks);
+      reader_.decode_sums(tile, {columns}, true,
+                          [&](size_t, std::span<const int64_t> ns, double) { add_line(ns, own); });
+    });
+    for (float& ns : sheet.totals) ns *= static_cast<float>(reader_.block().shape.saved_steps());
+    for (const uint32_t index : sheet.moments) {
+      const Moment& moment = series_.moments[index];
+      const auto steps = static_cast<double>(moment.steps.count);
+      const Load load = columns.size() == 1 ? series_.load_of(index, columns[0]) : moment.work;
+      sheet.readings.push_back({index, steps, 0, load.mean_ns / steps, unit_of(series_, moment)});
+      sheet.details.push_back({load.imbalance_ns() / steps});
+    }
+  }
+
+  bool is_decoded(const Sheet& sheet) const {
+    return decoded_ != nullptr && questions_[sheet.question].lead_columns.empty() &&
+           std::ranges::all_of(sheet.moments, [&](uint32_t of) {
+             return decoded_->moment_of(decoded_->plane_for(of)) == of;
+           });
+  }
+
+  void copy_from_sample(Sheet& sheet) const {
+    for (size_t place = 0; const uint32_t moment : sheet.moments) {
+      const auto steps = static_cast<float>(series_.moments[moment].steps.count);
+      for (const size_t column : questions_[sheet.question].columns)
+        add_line(decoded_->line(decoded_->plane_for(moment), column), sheet.lines[place], steps);
+      ++place;
+    }
+  }
+
+  void prepare(Sheet& sheet) const {
     const Question& question = questions_[sheet.question];
     const size_t count = sheet.moments.size();
-    sheet.lines.assign(count, Line(trace_.ranks()));
+    sheet.lines = query::parallel_map(count, [&](size_t) { return Line(trace_.ranks()); });
     sheet.readings.resize(count);
     sheet.details.assign(count, {.leads_ns = std::vector<double>(question.lead_columns.size())});
+  }
+
+  void ask_for(Sheet& sheet) {
+    const Question& question = questions_[sheet.question];
     sheet.signs.resize(trace_.ranks());
     for (const auto& [side, sign] : {std::pair(&question.ranks, 1.0F), {&question.peers, -1.0F}}) {
       const auto ranks = witnesses(trace_, series_.moments[sheet.moments.back()], *side);
@@ -129,7 +195,7 @@ class BlockRereader {
     }
     columns_.insert(question.columns.begin(), question.columns.end());
     columns_.insert(question.lead_columns.begin(), question.lead_columns.end());
-    for (const size_t place : indexes(count)) {
+    for (const size_t place : indexes(sheet.moments.size())) {
       const uint32_t row = series_.moments[sheet.moments[place]].tally_row;
       part_.planes.set(row);
       places_.at(row).emplace_back(&sheet, place);
@@ -143,7 +209,10 @@ class BlockRereader {
       add_line(ns, std::span(sheet.lines[place]).subspan(first_rank));
     const auto lead = std::ranges::lower_bound(question.lead_columns, column);
     if (lead == question.lead_columns.end() || *lead != column) return;
-    const double lead_ns = dot(ns, &sheet.signs[first_rank]);
+    thread_local Line values;
+    values.assign(ns.size(), 0);
+    add_line(ns, values);
+    const double lead_ns = dot(values, std::span(sheet.signs).subspan(first_rank));
     const std::scoped_lock lock(mutex_);
     sheet.details[place].leads_ns[lead - question.lead_columns.begin()] += lead_ns;
   }
@@ -167,6 +236,7 @@ class BlockRereader {
   const query::Trace& trace_;
   const Series& series_;
   std::span<const Question> questions_;
+  const Sample* decoded_;
   const query::BlockReader reader_;
   query::TileSelection part_ = {{}, {}};
   std::set<size_t> columns_;
@@ -183,12 +253,12 @@ std::map<uint32_t, std::vector<uint32_t>> by_block(const Series& series,
 
 // `count` moments are read for it in all.
 void take_in(const Sheet& sheet, size_t count, Evidence& evidence) {
-  for (const size_t place : indexes(sheet.moments.size())) {
-    Line& sums = evidence.quarters_ns.at(4 * (sheet.first_place + place) / count);
-    const auto steps = static_cast<float>(sheet.readings[place].steps);
-    std::ranges::transform(sums, sheet.lines[place], sums.begin(),
-                           [&](float sum_ns, float ns) { return sum_ns + steps * ns; });
-  }
+  const auto sums_of = [&](size_t place) -> Line& {
+    return evidence.quarters_ns.at(4 * (sheet.first_place + place) / count);
+  };
+  add_line(sheet.totals, sums_of(0));
+  for (const size_t place : indexes(sheet.lines.size()))
+    add_line(sheet.lines[place], sums_of(place), static_cast<float>(sheet.readings[place].steps));
   append(evidence.readings, sheet.readings);
   append(evidence.details, sheet.details);
 }
@@ -221,16 +291,18 @@ std::vector<float> Evidence::totals_ns(size_t first_quarter, size_t quarters) co
 }
 
 std::vector<Evidence> reread(const query::Trace& trace, Series& series,
-                             std::span<const Question> questions, const Effort& effort) {
-  const size_t block_values =
-      std::max<size_t>(kBlockSteps * trace.ranks() * series.regions.size(), 1);
-  const size_t most_blocks = std::max(effort.measured_values / block_values, kLeastBlocks);
+                             std::span<const Question> questions, const Effort& effort,
+                             const Sample* decoded) {
+  const size_t affordable = affordable_blocks(trace, series, effort.measured_values);
   std::vector<Evidence> found(questions.size());
   std::vector<size_t> counts(questions.size());
   std::map<uint32_t, std::vector<Sheet>> sheets;  // By block.
   for (const size_t i : indexes(questions.size())) {
     const auto own = by_block(series, questions[i].moments);
     const auto blocks = mapped(own, [](const auto& of) { return of.first; });
+    const bool by_levels = decoded != nullptr && levels_can_answer(trace, questions[i]);
+    const size_t most_blocks =
+        std::max(affordable, kLeastBlocks) * (by_levels ? kLevelsPerValues : 1);
     found[i].is_whole = blocks.size() <= most_blocks;
     found[i].quarters_ns.fill(Line(own.empty() ? 0 : trace.ranks()));
     for (const uint32_t block : thinned<uint32_t>(blocks, most_blocks)) {
@@ -244,7 +316,9 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
       blocks.size(),
       [&](size_t i) {
         std::vector<Sheet> own = sheets.at(blocks[i]);
-        const auto fill = [&] { BlockRereader(trace, series, questions, blocks[i]).fill(own); };
+        const auto fill = [&] {
+          BlockRereader(trace, series, questions, decoded, blocks[i]).fill(own);
+        };
         return attempts.run(fill, blocks[i]) ? std::move(own) : std::vector<Sheet>();
       },
       [&](size_t, const std::vector<Sheet>& filled) {

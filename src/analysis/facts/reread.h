@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "analysis/sample/choice.h"
 #include "analysis/sample/readings.h"
+#include "analysis/sample/sample.h"
 
 namespace laggard::analysis {
 
@@ -21,6 +21,9 @@ struct Question {
   std::vector<uint32_t> moments = {};     // Rising.
   std::vector<size_t> lead_columns = {};  // Those in which to compare them one by one as well.
   bool asks_for_rises = false;
+  // It has no ranks, and needs no rank's single steps. A whole block may then be read by its
+  // levels, which all count for the quarter in which it begins.
+  bool asks_only_for_totals = false;
 };
 
 // What one moment shows besides its reading. Times are those of one step.
@@ -45,9 +48,11 @@ struct Evidence {
   std::vector<float> totals_ns(size_t first_quarter = 0, size_t quarters = 4) const;
 };
 
-// Blocks that cannot be read are added to the series' `unreadable`, and left out.
+// Blocks that cannot be read are added to the series' `unreadable`, and left out. A question
+// whose moments in a block all have planes in `decoded`, if that is given, takes them from there.
 std::vector<Evidence> reread(const query::Trace& trace, Series& series,
-                             std::span<const Question> questions, const Effort& effort);
+                             std::span<const Question> questions, const Effort& effort,
+                             const Sample* decoded);
 
 // By rank.
 struct RankTotals {

@@ -1,7 +1,5 @@
 #include "analysis/patterns/statistics.h"
 
-#include <boost/sort/spreadsort/float_sort.hpp>
-
 #include <bit>
 #include <cstring>
 
@@ -53,6 +51,20 @@ LAGGARD_VECTORISED double add_products(std::span<const float> a, const float* b)
   return all;
 }
 
+LAGGARD_VECTORISED double add_products_of_doubles(std::span<const double> a, const double* b) {
+  Doubles sums = {};
+  size_t i = 0;
+  for (Doubles some, others; i + kLanes <= a.size(); i += kLanes) {
+    std::memcpy(&some, &a[i], sizeof some);
+    std::memcpy(&others, &b[i], sizeof others);
+    sums += some * others;
+  }
+  double all = sums[0];
+  for (; i < a.size(); ++i) all += a[i] * b[i];
+  for (size_t lane = 1; lane < kLanes; ++lane) all += sums[lane];
+  return all;
+}
+
 LAGGARD_VECTORISED void add_floats(std::span<const float> line, float times,
                                    float* __restrict sums) {
   for (size_t i = 0; i < line.size(); ++i) sums[i] += times * line[i];
@@ -75,6 +87,10 @@ double dot_of_floats(std::span<const float> a, std::span<const float> b) {
   return add_products(a, b.data());
 }
 
+double dot_of_doubles(std::span<const double> a, std::span<const double> b) {
+  return add_products_of_doubles(a, b.data());
+}
+
 void add_line(std::span<const float> line, std::span<float> sums, float times) {
   add_floats(line, times, sums.data());
 }
@@ -87,8 +103,25 @@ void add_line(std::span<const int64_t> line, std::span<float> sums) {
   add_integers(line, sums.data());
 }
 
+// By their bits, eleven at a time.
 void sort_times(std::span<float> values) {
-  boost::sort::spreadsort::float_sort(values.begin(), values.end());
+  constexpr size_t kBits = 11;
+  constexpr size_t kDigits = size_t{1} << kBits;
+  if (values.size() < kDigits) return static_cast<void>(std::ranges::sort(values));
+  const auto digit = [](float of, size_t place) {
+    const auto bits = std::bit_cast<uint32_t>(of);
+    return (bits >> 31 != 0 ? ~bits : bits | 1U << 31) >> kBits * place & (kDigits - 1);
+  };
+  std::array<std::array<uint32_t, kDigits>, 3> starts{};
+  for (const float of : values) {
+    for (size_t place = 0; place < starts.size(); ++place) ++starts[place][digit(of, place)];
+  }
+  std::vector<float> copy(values.begin(), values.end());
+  std::span<float> from = copy;
+  for (size_t place = 0; place < starts.size(); ++place, std::swap(from, values)) {
+    std::exclusive_scan(starts[place].begin(), starts[place].end(), starts[place].begin(), 0U);
+    for (const float of : from) values[starts[place][digit(of, place)]++] = of;
+  }
 }
 
 float smallest(std::span<const float> values) { return std::bit_cast<float>(least_bits(values)); }

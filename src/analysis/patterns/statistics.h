@@ -33,9 +33,13 @@ double sum_over(size_t count, const Term& term) {
 // The same bits as sum_over() gives, with the processor's widest vectors.
 double sum_of_floats(std::span<const float> values);
 double dot_of_floats(std::span<const float> a, std::span<const float> b);
+double dot_of_doubles(std::span<const double> a, std::span<const double> b);
 
 template <typename Values>
 concept LineOfFloats = std::is_convertible_v<const Values&, std::span<const float>>;
+
+template <typename Values>
+concept LineOfDoubles = std::is_convertible_v<const Values&, std::span<const double>>;
 
 template <typename Values>
 double sum(const Values& values) {
@@ -50,6 +54,8 @@ template <typename A, typename B>
 double dot(const A& a, const B& b) {
   if constexpr (LineOfFloats<A> && LineOfFloats<B>) {
     return dot_of_floats(a, b);
+  } else if constexpr (LineOfDoubles<A> && LineOfDoubles<B>) {
+    return dot_of_doubles(a, b);
   } else {
     return sum_over(a.size(), [&](size_t i) { return a[i] * b[i]; });
   }

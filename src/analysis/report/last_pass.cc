@@ -137,7 +137,7 @@ void check_diagnosis(const Report& report, size_t peers, Finding& finding) {
 
 }  // namespace
 
-void check_findings(const Effort& effort, Report& report) {
+void check_findings(const Effort& effort, const Sample* decoded, Report& report) {
   std::vector<Finding> proposed = std::exchange(report.findings, {});
   const auto is_stop = [](const Finding& of) {
     return of.kind == Kind::kStopped && of.shape == Shape::kSpell;
@@ -149,7 +149,7 @@ void check_findings(const Effort& effort, Report& report) {
   const auto questions = mapped(indexes(proposed.size()),
                                 [&](size_t i) { return questions_of(run, proposed[i], peers[i]); });
   const std::vector<Evidence> evidence =
-      reread(report.trace, report.series, flattened(questions), effort);
+      reread(report.trace, report.series, flattened(questions), effort, decoded);
   std::span<const Evidence> rest = evidence;
   for (const size_t i : indexes(proposed.size())) {
     Finding& finding = proposed[i];

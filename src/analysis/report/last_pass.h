@@ -7,6 +7,7 @@
 
 namespace laggard::analysis {
 
-void check_findings(const Effort& effort, Report& report);
+// Steps that `decoded` has, if it is given, are not decoded again.
+void check_findings(const Effort& effort, const Sample* decoded, Report& report);
 
 }  // namespace laggard::analysis

@@ -174,11 +174,14 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   const std::optional<Finding> running_on =
       hang < series.moments.size() ? std::nullopt : find_running_on(trace, series, sample, groups);
   level_absent(trace, series, groups, sample);
+  const Input input = {trace, series, sample, groups};
+  std::future<std::unique_ptr<Reasons>> reasons =
+      std::async(std::launch::async, [&] { return std::make_unique<Reasons>(input); });
   if (groups.size() > 1) note_groups(sample, groups, report);
   const std::vector<Range<size_t>> parts =
       hang == 0 ? std::vector<Range<size_t>>() : find_parts(trace, before ? *before : series);
   if (parts.size() == 1 && !before) {
-    add_part(explain({trace, series, sample, groups}), report);
+    add_part(explain(input), report);
   } else {
     for (const Range<size_t> moments : parts) {
       const Series own = series.slice(moments);
@@ -210,7 +213,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     report.remedies.reset();
   if (running_on) add_running_on(*running_on, report);
   book_deaths(report);
-  add_reasons({trace, series, sample, groups}, report.findings);
+  reasons.get()->add_to(report.findings);
 }
 
 bool holds_more_than_the_clock(const Series& series) {
@@ -317,7 +320,9 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   }
   tables.get();
   add_time_after_steps(*this);
-  check_findings(effort, *this);
+  // Its values are the trace's unless absent ranks, other groups or doubled waits were taken out.
+  const bool is_untouched = trace.presence().all_stay() && !group && doubled_waits.empty();
+  check_findings(effort, is_untouched && !sample.whole() ? &sample : nullptr, *this);
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });

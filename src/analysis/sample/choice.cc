@@ -205,6 +205,14 @@ Effort Effort::for_steps(const query::Trace& trace, size_t steps) {
   return {scaled(usual.decoded_values), held, scaled(usual.measured_values)};
 }
 
+size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values) {
+  size_t planes = kBlockSteps;
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  for (const size_t block : indexes(blocks.first, blocks.end()))
+    planes = std::max(planes, trace.block(block).shape.windows.size());
+  return values / std::max<size_t>(planes * trace.ranks() * series.regions.size(), 1);
+}
+
 Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
   const size_t plane_values = std::max<size_t>(trace.ranks() * series.regions.size(), 1);
   const size_t most_planes = std::max<size_t>(
@@ -218,7 +226,7 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
       std::min(std::max(most_planes * 3 / 4, kFewestPlanes),
                std::clamp(kMostComparisons / series.moments.size(), kFewPlanes, kMostStandIns));
   const size_t most_blocks =
-      std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, kLeastBlocks);
+      std::max(affordable_blocks(trace, series, effort.decoded_values), kLeastBlocks);
   Chooser chooser(trace, series);
   choose_evenly(series, count / 2, most_blocks, chooser);
   chooser.choose_leaders();

@@ -15,11 +15,14 @@ namespace laggard::analysis {
 struct Effort {
   size_t decoded_values = 600'000'000;     // About a third of a second on eight cores.
   size_t held_values = 80'000'000;         // Four bytes each.
-  size_t measured_values = 2'700'000'000;  // For each fact that the last pass measures.
+  size_t measured_values = 1'400'000'000;  // For each fact that the last pass measures.
 
   // All three in their usual proportions, with room for so many steps of that trace.
   static Effort for_steps(const query::Trace& trace, size_t steps);
 };
+
+// How many of the series' blocks hold so many values.
+size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values);
 
 struct Choice {
   std::vector<uint32_t> moments;    // Rising.

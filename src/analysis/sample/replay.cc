@@ -42,6 +42,9 @@ void for_each_rank(const Removal& removal, const Visit& visit) {
 
 void add_to(std::span<float> line, const Removal& removal, size_t place, size_t k, float times) {
   const float* ns = &removal.ns[removal.offset(place, k)];
+  if (are_consecutive(removal.ranks))
+    return add_line({ns, removal.ranks.size()}, line.subspan(removal.ranks[0]),
+                    times * removal.share(k));
   for_each_rank(removal, [=, share = times * removal.share(k)](size_t i, size_t rank) {
     line[rank] += share * ns[i];
   });
@@ -82,7 +85,7 @@ Replay::Replay(const Input& input, const Waits& waits)
       trades(waits.trades),
       values_(input.sample),
       has_untimed_code_(lacks_time(series, recorded, groups)),
-      sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
+      sums_(large_array(planes() * phase_count() * sample.ranks())),
       bounds_{waits.models} {
   steps_ = mapped(indexes(planes()), [&](size_t plane) { return moment(plane).steps.first; });
   weights_ = mapped(indexes(planes()), [&](size_t plane) { return sample.weight(plane); });
@@ -114,7 +117,7 @@ Replay::Replay(const Replay& original)
       has_untimed_code_(original.has_untimed_code_),
       steps_(original.steps_),
       weights_(original.weights_),
-      sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
+      sums_(large_array(planes() * phase_count() * sample.ranks())),
       unpaced_ns_(original.unpaced_ns_),
       bounds_(original.bounds_),
       blurred_ns_(original.blurred_ns_),
@@ -262,7 +265,7 @@ std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint3
   std::vector<float> values = gather(where ? sample.line(plane, *where) : sums(plane, 0), ranks);
   for (size_t phase = 1; !where && phase < phase_count(); ++phase) {
     const std::span<const float> line = sums(plane, phase);
-    for (size_t i = 0; i < ranks.size(); ++i) values[i] += line[ranks[i]];
+    add_line(gather(line, ranks), values);
   }
   return values;
 }

@@ -79,6 +79,9 @@ class Sample {
   std::vector<Line> lines_;  // By plane and column.
 };
 
+// Its values are not set. It lies on huge pages, which take far less time to fault in and to free.
+std::unique_ptr<float[]> large_array(size_t count);
+
 // Whether each is one more than the last, so that a loop over them can use vectors.
 bool are_consecutive(std::span<const uint32_t> ranks);
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "analysis/wording/figures.h"
+#include "model/sequences.h"
 #include "query/describe.h"
 
 namespace laggard::analysis {
@@ -70,8 +71,12 @@ std::string describe_folding(const query::Trace& trace, StepRange steps) {
 }
 
 bool has_widened_windows(const query::Trace& trace, StepRange steps) {
-  return std::ranges::any_of(trace.windows(steps), [](const query::Window& of) {
-    return of.saved() && of.steps.count > 1;
+  const Range<size_t> blocks = trace.blocks(steps);
+  return std::ranges::any_of(indexes(blocks.first, blocks.end()), [&](size_t index) {
+    const query::Block& block = trace.block(index);
+    const auto is_widened = [&](StepRange of) { return of.count > 1 && of.overlaps(steps); };
+    return block.shape.windows.size() < block.times.size() &&
+           std::ranges::any_of(block.shape.windows, is_widened);
   });
 }
 

@@ -146,7 +146,8 @@ Player::Misfit Player::play(size_t place, size_t whom, const MeetingTimes& times
   take_played(times.waits, ends.data(), arrivals.data(), unplayed.data());
   if (is_of_all) return measure(times);
   const std::span<const float> own = meeting.own(unplayed);
-  const float ns = (transfer_of != nullptr ? transfer_of : mean_transfer_ns)(own, times.shortest_ns);
+  const float ns =
+      (transfer_of != nullptr ? transfer_of : mean_transfer_ns)(own, times.shortest_ns);
   const size_t first = own.data() - unplayed.data();
   for (const auto outside : {indexes(first), indexes(first + own.size(), ends.size())}) {
     for (const size_t i : outside) {
