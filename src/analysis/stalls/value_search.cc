@@ -261,7 +261,14 @@ class GroupSearch {
       std::vector<double> near_ns;
       for (size_t plane = (direction < 0 ? own.first : own.end() - 1) + direction;
            plane < planes_.size() && near_ns.size() < kSoonSteps; plane += direction) {
-        if (ran(plane)) near_ns.push_back(levels_.ns(spell.column, plane, place));
+        if (!ran(plane)) continue;
+        // A summed window spreads the spell itself over the steps beside it.
+        const Plane& of = planes_[plane];
+        const double mean_ns =
+            of.has_lists() ? sum_ns(spell.column, plane) / of.reader->block().shape.tiling.ranks
+                           : 0;
+        near_ns.push_back(of.tolerance_ns(spell.column) ? levels_.ns(spell.column, plane, place)
+                                                        : mean_ns);
       }
       return spell.falls_to(share_run * quantile(near_ns, 0.5));
     });
