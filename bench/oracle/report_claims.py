@@ -341,7 +341,7 @@ def spikes(read: Reading, bound: str, told: str) -> None:
     read.guess("size of stalls", ((over > least * number(told)) & (over < most * number(told))).any())
 
 
-@says(r" in {N} (?:steps? among|ticks? from) (?!all over)", clause=True)
+@says(r" in (?:at least )?{N} (?:steps? among|ticks? from) (?!all over)", clause=True)
 def so_many_steps(read: Reading, told: str) -> None:
     """A comparison is of just so many steps. Stalls must show in about as many, as leads over the middle rank."""
     finding = read.finding

@@ -5,13 +5,15 @@
 
 #include "analysis/campaign/campaign.h"
 #include "analysis/report/report.h"
+#include "analysis/sums/run_sums.h"
 #include "records.h"
 
 namespace laggard::query {
 namespace {
 
-std::string stragglers(const Trace& trace, const Selection& selection) {
-  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
+// Only the worst `count`.
+std::string stragglers(const Trace& trace, const Selection& selection, size_t count) {
+  const analysis::Stragglers found = analysis::find_worst_stalls(trace, selection, count);
   // A list with a silent hole in it would pass for a clean bill of health.
   if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
   std::vector<std::string> limits = describe_limits(found);
@@ -22,7 +24,7 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
   std::string records;
   append(records, uint64_t{json.size()});
   records += json;
-  for (int64_t number = 0; const analysis::Episode& of : found.episodes) {
+  for (int64_t number = 0; const analysis::Episode& of : first_of(found.episodes, count)) {
     const StepTime& time = trace.time_of(of.steps.first);
     const Range<int64_t> steps = {static_cast<int64_t>(of.steps.first),
                                   static_cast<int64_t>(of.steps.count)};
@@ -54,7 +56,10 @@ std::string campaign(std::span<const Subject> subjects) {
 
 std::string answer(std::string_view question, std::span<const Subject> subjects) {
   if (question == "campaign") return campaign(subjects);
-  return (question == "report" ? report : stragglers)(subjects[0].trace, subjects[0].selection);
+  if (question == "report") return report(subjects[0].trace, subjects[0].selection);
+  // The number of episodes follows the word.
+  return stragglers(subjects[0].trace, subjects[0].selection,
+                    std::stoull(std::string(question.substr(question.find(' ')))));
 }
 
 }  // namespace

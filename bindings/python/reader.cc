@@ -13,6 +13,7 @@
 #include "query/campaign.h"
 #include "query/counts.h"
 #include "query/describe.h"
+#include "query/history.h"
 #include "query/lists.h"
 #include "query/parallel.h"
 #include "query/rank_sums.h"
@@ -293,6 +294,13 @@ std::string weights(const Trace& trace, const Selection& selection) {
   return nlohmann::json(weights_of(trace, selection)).dump();
 }
 
+std::string history(const Trace& trace, const Selection& selection) {
+  auto rows = nlohmann::json::array();
+  for (const auto& [steps, ns, mean_ns] : periods_of(trace, selection.ranks))
+    rows.push_back({steps.first, steps.count, std::llround(ns), std::llround(mean_ns)});
+  return rows.dump();
+}
+
 std::string gaps(const Trace& trace, const Selection& selection) {
   auto gaps = nlohmann::ordered_json::array();
   for (const Window& window : trace.windows(selection.steps)) {
@@ -322,6 +330,7 @@ Question question_called(std::string_view name) {
       {"info", info},
       {"hosts", hosts},
       {"weights", weights},
+      {"history", history},
       {"gaps", gaps},
       {"blocks", blocks},
       {"interference", interference},

@@ -7,6 +7,7 @@
 #include "cli/amounts.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/progress_line.h"
 #include "cli/trace_flags.h"
 #include "model/text.h"
 #include "query/campaign.h"
@@ -83,9 +84,10 @@ int run(const Flags& flags) {
   }
   const Kind kind = flags.scaling == "weak" ? Kind::kWeak : Kind::kStrong;
   const double limit = flags.fail_over_ppm / 1e6;
-  const analysis::Trial trial =
-      judge(sides, flags.scaling.empty() ? std::nullopt : std::optional(kind),
-            limit > 0 ? std::min(limit, analysis::kPlainChange) : analysis::kPlainChange);
+  const analysis::Trial trial = with_progress("Comparing", [&] {
+    return judge(sides, flags.scaling.empty() ? std::nullopt : std::optional(kind),
+                 limit > 0 ? std::min(limit, analysis::kPlainChange) : analysis::kPlainChange);
+  });
   write_stdout(flags.json ? to_json(trial).dump() + "\n"
                           : to_terminal(to_document(trial, flags.top), nullptr));
   bool is_damaged = false;

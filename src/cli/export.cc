@@ -12,6 +12,7 @@
 #include "analysis/costs/cost_model.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/progress_line.h"
 #include "cli/trace_flags.h"
 #include "format/new_file.h"
 #include "model/error.h"
@@ -58,8 +59,12 @@ void write(const Flags& flags, const query::Trace& trace, const query::Selection
   if (format == "jsonl") return query::export_json_lines(trace, selection, output, flags.times);
   if (format == "npy") return query::export_npy(trace, selection, output);
   if (format == "weights")
-    return output(fmt::format("{}\n", fmt::join(weights_of(trace, selection), "\n")));
-  if (format == "costs") return output(analysis::costs_as_json(trace, selection));
+    return output(with_progress("Adding up the weights", [&] {
+      return fmt::format("{}\n", fmt::join(weights_of(trace, selection), "\n"));
+    }));
+  if (format == "costs")
+    return output(with_progress("Fitting the costs",
+                                [&] { return analysis::costs_as_json(trace, selection); }));
   query::export_perfetto(trace, selection, output);
 }
 

@@ -3,9 +3,11 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/campaign/campaign.h"
+#include "analysis/sums/run_sums.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "cli/output.h"
+#include "cli/progress_line.h"
 #include "cli/trace_flags.h"
 #include "format/new_file.h"
 #include "launch/process/shell_words.h"
@@ -16,6 +18,9 @@ namespace {
 
 constexpr size_t kScreenRows = 3;
 constexpr size_t kPageRows = 10;
+constexpr size_t kEveryStep = 1'000'000'000'000;
+// A report takes seconds if each step has more values than this.
+constexpr size_t kValuesOfSlowStep = 4'000'000;
 constexpr int kKeptBytes = 128 << 20;
 
 struct Flags {
@@ -26,6 +31,7 @@ struct Flags {
   std::string out;
   size_t top = 0;
   size_t search_steps = 0;
+  size_t read_steps = 0;
   bool slow_hosts = false;
 
   // As the flags say, or else as the file's name ends.
@@ -56,12 +62,26 @@ std::string render(const Flags& flags, const analysis::Campaign& campaign) {
   return flags.wants_html() ? to_html(document, campaign) : to_terminal(document, nullptr);
 }
 
+analysis::Effort effort_for(const Flags& flags, const query::Trace& trace) {
+  const analysis::Effort effort = flags.search_steps == 0
+                                      ? analysis::Effort()
+                                      : analysis::Effort::for_steps(trace, flags.search_steps);
+  // The stored sums have only the first rows of each table.
+  const size_t steps = flags.top > analysis::kStoredRows ? kEveryStep : flags.read_steps;
+  return steps == 0 ? effort : effort.reading(trace, steps);
+}
+
 Answer answer(const Flags& flags, std::span<const query::Subject> jobs) {
+  ProgressLine progress("Seeking causes");
   if (jobs.size() == 1 && !flags.slow_hosts) {
-    const analysis::Report report(
-        jobs[0].trace, jobs[0].selection,
-        flags.search_steps == 0 ? analysis::Effort()
-                                : analysis::Effort::for_steps(jobs[0].trace, flags.search_steps));
+    const query::Trace& trace = jobs[0].trace;
+    // By the trace's size and not by the clock, so that the output is the same each time.
+    const bool takes_seconds = size_t{trace.ranks()} * trace.regions().size() > kValuesOfSlowStep ||
+                               analysis::is_long(trace, jobs[0].selection.steps, {});
+    const auto tell = [&](const analysis::Series& totals) {
+      if (takes_seconds && !flags.wants_json()) progress.print(exact_answer(trace, totals));
+    };
+    const analysis::Report report(trace, jobs[0].selection, effort_for(flags, trace), tell);
     return {render(flags, jobs[0].name, report), {{&report.trace, report.series.unreadable}}};
   }
   const analysis::Campaign campaign(jobs);
@@ -115,6 +135,11 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--search-steps", analysis::kFewestPlanes, analysis::kFewValues,
              flags.search_steps,
              "Seek causes in at most this many steps; by default in as many as fit into 320 MB");
+  // More steps date a cause more closely, and show long periods. By default a long run is read in
+  // part, since all of a day takes ten times as long. See journal/stored-sums.md.
+  add_number(
+      app, "--read-steps", 1, kEveryStep, flags.read_steps,
+      "In a longer run, seek causes in about this many steps, and take the rest from its sums");
   app.add_flag("--slow-hosts", flags.slow_hosts,
                "Print only the hosts to avoid, as a list for sbatch's --exclude")
       ->excludes("--json", "--html");

@@ -1,10 +1,9 @@
-#include <cmath>
-
 #include "analysis/campaign/episodes.h"
 #include "analysis/wording/figures.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "cli/output.h"
+#include "cli/progress_line.h"
 #include "cli/trace_flags.h"
 #include "model/text.h"
 #include "query/parallel.h"
@@ -51,8 +50,8 @@ void print_table(const analysis::EpisodeList& episodes, const Flags& flags) {
         flags.periodic ? "" : " For processes that are always slow, see `laggard report`.");
   } else {
     text += fmt::format("{}{}. What each took is exact unless marked ~; the rest are estimates.\n",
-                        rows < episodes.size() ? fmt::format("The worst {} of ", rows) : "",
-                        count_text(episodes.size(), "episode"));
+                        rows < episodes.count() ? fmt::format("The worst {} of ", rows) : "",
+                        count_text(episodes.count(), "episode"));
   }
   write_stdout(text);
 }
@@ -61,8 +60,10 @@ int run(const Flags& flags) {
   return_freed_memory();
   std::vector<query::Trace> traces;
   const std::vector<query::Subject> jobs = flags.trace.open_jobs(flags.trace.name(), traces);
-  const analysis::EpisodeList episodes(
-      jobs, flags.thorough ? INFINITY : analysis::kUsualSearchValues, flags.periodic);
+  const size_t wanted = flags.top != 0 ? flags.top : flags.json ? SIZE_MAX : kScreenRows;
+  const analysis::EpisodeList episodes = with_progress("Seeking stalls", [&] {
+    return analysis::EpisodeList(jobs, flags.thorough, flags.periodic, wanted);
+  });
   if (flags.json) {
     print_json(episodes, flags.top != 0 ? std::min(flags.top, episodes.size()) : episodes.size());
   } else {

@@ -9,6 +9,7 @@
 
 #include "format/file.h"
 #include "format/first_record.h"
+#include "format/side_file.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -25,9 +26,10 @@ struct Bytes {
   std::function<std::string(uint64_t offset, uint64_t bytes)> read;  // Shorter only at the end.
 };
 
-class FileLog final : public LogSource {
+class FileLog final : public LogSource, public FileBacked {
  public:
-  FileLog(Bytes bytes, std::string name) : bytes_(std::move(bytes)), name_(std::move(name)) {
+  FileLog(Bytes bytes, std::string name, std::filesystem::path file = {})
+      : bytes_(std::move(bytes)), name_(std::move(name)), file_(std::move(file)) {
     scan();
     if (!previous_) throw Error("{} is not a Laggard trace, or is cut off at its start", name_);
     if (!records_.contains(0)) restore_first_record();
@@ -52,6 +54,8 @@ class FileLog final : public LogSource {
     }
     return part;
   }
+
+  std::filesystem::path file() const override { return file_; }
 
   std::vector<std::string> damage() override {
     const std::scoped_lock lock(mutex_);
@@ -162,6 +166,7 @@ class FileLog final : public LogSource {
 
   const Bytes bytes_;
   const std::string name_;
+  const std::filesystem::path file_;
   std::mutex mutex_;  // Guards the rest.
   std::map<uint64_t, Record> records_;
   std::vector<std::string> flaws_;
@@ -182,7 +187,10 @@ std::unique_ptr<LogSource> open_file_log(const std::filesystem::path& path) {
   };
   const Bytes bytes = {std::bind_front(&File::size, file), read};
   try {
-    return std::make_unique<FileLog>(bytes, printable(path.string()));
+    // The process may change its folder later, and a name such as /dev/stdin has nothing beside it.
+    std::error_code unknown;
+    return std::make_unique<FileLog>(bytes, printable(path.string()),
+                                     std::filesystem::canonical(path, unknown));
   } catch (const Error&) {
     file->read(0, 1);  // If the disk is at fault, that is the cause to name.
     throw;

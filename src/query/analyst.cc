@@ -16,6 +16,7 @@
 #include <system_error>
 #include <thread>
 
+#include "format/side_file.h"
 #include "query/analyst.pb.h"
 #include "query/parallel.h"
 #include "recorder/library/descriptor.h"
@@ -92,6 +93,7 @@ void describe(const Subject& subject, wire::Subject& told) {
     own.set_manifest(head->manifest);
   }
   for (const std::string& flaw : subject.trace.source()->damage()) told.add_damage(flaw);
+  told.set_file(format::file_of(*subject.trace.source()).string());
   told.set_name(subject.name);
   const Selection& selection = subject.selection;
   told.set_first_step(selection.steps.first);
@@ -200,7 +202,7 @@ class Reads {
   std::map<uint64_t, wire::Outcome> come_;
 };
 
-class AskersLog final : public format::LogSource {
+class AskersLog final : public format::LogSource, public format::FileBacked {
  public:
   AskersLog(Reads& reads, const wire::Subject& told, uint32_t place)
       : reads_(reads), told_(told), place_(place) {}
@@ -225,6 +227,8 @@ class AskersLog final : public format::LogSource {
     read.set_expected(expected);
     return reads_.perform(std::move(read));
   }
+
+  std::filesystem::path file() const override { return told_.file(); }
 
   std::vector<std::string> damage() override {
     return {told_.damage().begin(), told_.damage().end()};

@@ -3,32 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <mutex>
 #include <numeric>
 
 #include "model/error.h"
 #include "model/sequences.h"
 #include "query/block_reader.h"
-#include "query/parallel.h"
+#include "query/history.h"
 
 namespace laggard::query {
 namespace {
-
-// One sum for each of the tile's ranks. A whole block needs only its levels, which is far quicker.
-std::vector<double> sum_tile(const Trace& trace, const Selection& selection,
-                             const BlockReader& reader, uint32_t tile) {
-  const std::vector<StepRange>& windows = reader.block().shape.windows;
-  std::vector<double> sums_ns(trace.tiling().ranks_of({0, tile}).count);
-  TileSelection part = {.columns = selection.columns, .planes = {}};
-  for (size_t plane = 0; plane < windows.size(); ++plane)
-    part.planes[plane] = selection.steps.overlaps(windows[plane]);
-  reader.decode_sums(tile, part, part.planes.count() == windows.size(),
-                     [&](size_t, auto line, double times) {
-                       for (size_t i = 0; i < line.size(); ++i)
-                         sums_ns[i] += times * static_cast<double>(line[i]);
-                     });
-  return sums_ns;
-}
 
 // The most that a rank worked in each column in one step. Empty unless that has a saved window of
 // its own.
@@ -166,23 +149,41 @@ void make_up_for_absence(const Trace& trace, const Selection& selection,
   }
 }
 
+// Empty unless it saves time. Only a question that reads every block anyway makes one.
+std::optional<History> history_for(const Trace& trace, const Selection& selection) {
+  constexpr uint64_t kLeastShareOfRun = 32;
+  const StepRange steps = selection.steps.within({0, trace.steps()});
+  if (selection.columns != trace.columns_of_kind(RegionKind::kWork) ||
+      kLeastShareOfRun * steps.count < trace.steps() || !is_worth_a_history(trace))
+    return std::nullopt;
+  const bool is_all = steps.count == trace.steps() && count_of(selection.ranks) == trace.ranks();
+  return is_all ? history_of(trace) : stored_history(trace);
+}
+
 }  // namespace
 
 std::vector<double> sum_by_rank(const Trace& trace, const Selection& selection) {
   const Range<size_t> blocks = trace.blocks(selection.steps);
-  const std::vector<uint32_t> tiles = selection.tiles(trace.tiling());
-  std::vector<int64_t> all_ns(trace.ranks());  // Integers add up alike in any order.
-  std::mutex mutex;
-  parallel_for(blocks.count, [&](size_t i) {
-    const BlockReader reader(trace, blocks.first + i);
-    parallel_for(tiles.size(), [&](size_t j) {
-      const std::vector<double> sums_ns = sum_tile(trace, selection, reader, tiles[j]);
-      const std::lock_guard lock(mutex);
-      uint32_t rank = trace.tiling().ranks_of({0, tiles[j]}).first;
-      for (const double ns : sums_ns) all_ns[rank++] += static_cast<int64_t>(ns);
-    });
+  std::vector<double> all_ns(trace.ranks());
+  const auto add = [&](const auto& line) {
+    std::ranges::transform(all_ns, line, all_ns.begin(), std::plus<double>());
+  };
+  const History history = history_for(trace, selection).value_or(History());
+  const std::vector<size_t> inside = filtered(indexes(history.spans.size()), [&](size_t of) {
+    return history.spans[of].steps.within(selection.steps) == history.spans[of].steps;
   });
-  return mapped(selection.rank_list(), [&](uint32_t rank) -> double { return all_ns[rank]; });
+  if (inside.empty()) {
+    add(sum_blocks(trace, selection, blocks));
+  } else if (inside.size() == history.spans.size()) {
+    add(history.totals_ns);
+  } else {
+    for (const size_t span : inside) add(history.line(span));
+    const size_t first = history.spans[inside.front()].blocks.first;
+    const size_t end = history.spans[inside.back()].blocks.end();
+    add(sum_blocks(trace, selection, {blocks.first, first - blocks.first}));
+    add(sum_blocks(trace, selection, {end, blocks.end() - end}));
+  }
+  return mapped(selection.rank_list(), [&](uint32_t rank) { return all_ns[rank]; });
 }
 
 std::vector<int64_t> weights_of(const Trace& trace, Selection selection) {

@@ -1,7 +1,11 @@
 #include "view/picture.h"
-#include "model/sequences.h"
 
 #include <algorithm>
+
+#include "analysis/patterns/statistics.h"
+#include "model/sequences.h"
+#include "query/history.h"
+#include "query/parallel.h"
 
 namespace laggard::view {
 namespace {
@@ -80,7 +84,27 @@ class Painter {
     return std::move(picture_);
   }
 
+  Picture paint(const query::History& history) {
+    query::parallel_for(history.spans.size(), [&](size_t i) { paint_span(history, i); });
+    return paint(std::span<const size_t>());
+  }
+
  private:
+  // As one window, of which each rank has only its level.
+  void paint_span(const query::History& history, size_t index) {
+    const query::History::Span& span = history.spans[index];
+    if (!span.steps.overlaps(across_.steps())) return;
+    const std::vector<float> levels = mapped(
+        history.line(index), [&](float ns) { return ns / static_cast<float>(span.saved_steps); });
+    const double mean_ns = analysis::sum(levels) / trace_.mean_running(span.steps);
+    const auto steps = static_cast<double>(span.steps.count);
+    Listings one(1, 0, false);
+    one.add({span.steps, {steps * analysis::largest(levels), steps * mean_ns}}, Tally());
+    for (const size_t part : indexes(down_.spans().size()))
+      canvas_.paint_levels(one, std::span(levels).subspan(down_.spans()[part].first),
+                           down_.spots(part));
+  }
+
   void paint_values(size_t block, const Sketch& sketch) {
     if (subject_.count) return paint_planes(block, sketch);
     for (const Stall& stall : sketch.stalls)
@@ -152,7 +176,8 @@ Picture paint_counted(const query::Trace& trace, Library& library, const Subject
     return Painter(trace, library, subject, across, down, Backdrop::kTiles)
         .paint(blocks_in(trace, across.steps()));
   }
-  Picture blank = Painter(trace, library, subject, across, down, Backdrop::kSketch).paint({});
+  Picture blank = Painter(trace, library, subject, across, down, Backdrop::kSketch)
+                      .paint(std::span<const size_t>());
   blank.undecoded = tiles.undecoded;
   blank.next = Backdrop::kTiles;
   return blank;
@@ -195,10 +220,16 @@ std::optional<Picture> paint_glance(const query::Trace& trace, Library& library,
                                     const StepBins& across, const LaneBins& down) {
   const std::vector<size_t> blocks = blocks_in(trace, across.steps());
   if (subject.scope || subject.count || subject.measure == Measure::kStalls ||
-      blocks.size() < kGlanceFactor * across.count() ||
       library.sketching_cost(trace, blocks, subject.series) < kGlanceFactor * quick_cost()) {
     return std::nullopt;
   }
+  // Its spans would be painted over the gaps.
+  if (subject.series == kTotalWork && kGlanceFactor * blocks.size() > trace.block_count() &&
+      std::ranges::all_of(trace.windows(across.steps()), &query::Window::saved)) {
+    if (const std::optional<query::History> history = query::stored_history(trace))
+      return Painter(trace, library, subject, across, down, Backdrop::kGlance).paint(*history);
+  }
+  if (blocks.size() < kGlanceFactor * across.count()) return std::nullopt;
   std::vector<size_t> sample;
   across.split({0, trace.steps()}, [&](size_t, StepRange steps) {
     const Range<size_t> own = trace.blocks(steps);

@@ -111,7 +111,7 @@ export function fidelity(model) {
   const { heat, totalWork } = model.feeds;
   const [picture, timeline] = [heat.value, totalWork.value];
   if (picture?.head.source === "glance") {
-    return "A first look, from one block of steps in each column. Decoding the others…";
+    return "A first look, from stored sums or from one block of steps in each column. Decoding the others…";
   }
   if (!timeline || !picture?.isOver(totalWork.shown?.query)) return "";
   if (timeline.saved_steps === 0) return "These steps have no values.";

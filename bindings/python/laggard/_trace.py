@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import operator
 import os
 import threading
 import warnings
@@ -309,16 +310,21 @@ class Trace:
         return _frames.interference(snapshot.json("interference", _select(snapshot, steps, ranks, group=group)))
 
     def stragglers(
-        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
+        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None,
+        top: int | None = None,
     ) -> pd.DataFrame:
         """A row for each episode, worst first, with the fields of `laggard stragglers --json`.
 
+        `top` gives only the worst so many. Up to 200 of a whole long run come at once from its stored sums.
         What that command says of episodes that it left out, or could not find, comes as warnings.
         """
         from . import _frames
 
         snapshot = self._snapshot
-        answer = snapshot.analyse("stragglers", _select(snapshot, steps, ranks, regions, group))
+        if top is not None and operator.index(top) < 1:
+            raise ValueError(f"top must be at least 1, not {top}")
+        count = 2 ** 63 if top is None else min(operator.index(top), 2 ** 63)
+        answer = snapshot.analyse(f"stragglers {count}", _select(snapshot, steps, ranks, regions, group))
         start = 8 + int(np.frombuffer(answer, np.uint64, 1)[0])
         for limit in json.loads(answer[8:start]):
             warnings.warn(f"laggard stragglers: {limit}", stacklevel=2)
@@ -332,6 +338,14 @@ class Trace:
         snapshot = self._snapshot
         once = None if regions is None else np.unique(columns_of(regions, snapshot.regions))
         return np.array(snapshot.json("weights", _select(snapshot, steps, ranks, once, group)), np.int64)
+
+    def history(self, ranks: Ranks) -> pd.DataFrame:
+        """These ranks' mean work in a step beside that of all, for a few spans of steps, as `laggard history` has it."""
+        import pandas as pd
+
+        snapshot = self._snapshot
+        rows = snapshot.json("history", _select(snapshot, None, ranks, None, None))
+        return pd.DataFrame(rows, columns=["first_step", "steps", "ns", "mean_ns"], dtype=np.int64)
 
     def report(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None

@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "analysis/sums/run_sums.h"
 #include "model/sequences.h"
 #include "model/text.h"
 #include "query/campaign.h"
@@ -30,11 +31,14 @@ void add_row(const Table& own, Table& table) {
 
 }  // namespace
 
-EpisodeList::EpisodeList(std::span<const query::Subject> jobs, double most_values, bool periodic)
+EpisodeList::EpisodeList(std::span<const query::Subject> jobs, bool thorough, bool periodic,
+                         size_t wanted)
     : jobs_(jobs), first_steps_(query::first_steps(jobs)), found_(jobs.size()) {
   for (const size_t job : indexes(jobs.size())) {
     if (jobs[job].selection.steps.count == 0) continue;
-    found_[job] = find_stragglers(jobs[job].trace, jobs[job].selection, most_values);
+    found_[job] = thorough ? find_stragglers(jobs[job].trace, jobs[job].selection, INFINITY)
+                           : find_worst_stalls(jobs[job].trace, jobs[job].selection, wanted);
+    count_ += periodic ? found_[job].periodic_count() : found_[job].episode_count();
     for (const Episode& episode : periodic ? found_[job].periodic : found_[job].episodes)
       worst_first_.emplace_back(job, &episode);
   }

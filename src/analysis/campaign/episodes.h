@@ -9,10 +9,12 @@ namespace laggard::analysis {
 
 class EpisodeList {
  public:
-  // Each job is searched by itself, since what a rank usually takes ends with its job.
-  EpisodeList(std::span<const query::Subject> jobs, double most_values, bool periodic);
+  // Each job is searched by itself, since what a rank usually takes ends with its job. The
+  // list may end after the worst `wanted`.
+  EpisodeList(std::span<const query::Subject> jobs, bool thorough, bool periodic, size_t wanted);
 
   size_t size() const { return worst_first_.size(); }
+  size_t count() const { return count_; }  // With those after its end.
   const std::vector<Stragglers>& by_job() const { return found_; }
 
   // With several jobs, these two give the campaign's steps and each episode's job.
@@ -23,6 +25,7 @@ class EpisodeList {
   std::span<const query::Subject> jobs_;
   std::vector<uint64_t> first_steps_;
   std::vector<Stragglers> found_;
+  size_t count_ = 0;
   std::vector<std::pair<size_t, const Episode*>> worst_first_;  // Each with its job.
 };
 

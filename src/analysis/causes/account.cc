@@ -28,8 +28,7 @@ double untimed_lead_ns(const Replay& replay, size_t plane) {
 // No call can have been quicker than its shortest, so this much was transfer at the least.
 double least_transfer_ns(const query::Trace& trace, const Series& series) {
   double ns = 0;
-  const Range<size_t> blocks = trace.blocks(series.steps);
-  for (size_t index = blocks.first; index < blocks.end(); ++index) {
+  for (const size_t index : blocks_of(trace, series)) {
     const query::Block& block = trace.block(index);
     const double selected =
         static_cast<double>(block.steps().within(series.steps).count) / block.steps().count;

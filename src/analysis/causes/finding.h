@@ -166,12 +166,22 @@ struct Finding {
     less_ns = saving.ns - saving.least_ns;
     more_ns = saving.most_ns - saving.ns;
   }
+  void scale_savings(double factor) {
+    set_saving(saving().times(factor));
+    for (std::optional<Saving>* of : {&dealt_out, &alone}) {
+      if (*of) *of = (*of)->times(factor);
+    }
+  }
   // Whether its saving is that of moving work, and not of doing without it.
   bool is_dealt_out() const { return dealt_out && dealt_out->ns == lost_ns; }
   bool keeps_the_work() const { return kind >= Kind::kGrowsToRegrid || is_dealt_out(); }
   uint64_t periods() const { return (steps.count - 1) / period + 1; }
   uint64_t steps_a_period() const {
     return std::max<uint64_t>((2 * touched_steps + periods()) / (2 * periods()), 1);
+  }
+  // Whether its period names that step.
+  bool has_on_beat(uint64_t step) const {
+    return steps.contains(step) && (step - steps.first) % period < steps_a_period();
   }
   // Adds steps that come after those that it has.
   void touch(StepRange more) {

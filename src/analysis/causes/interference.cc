@@ -27,8 +27,7 @@ struct Interval {
 std::vector<Interval> intervals_of(const Replay& replay, Kind kind, std::span<const Cause> known) {
   const Series& series = replay.series;
   std::vector<Interval> intervals;
-  const Range<size_t> blocks = replay.trace.blocks(series.steps);
-  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+  for (const size_t block : blocks_of(replay.trace, series)) {
     for (const Interference& of : replay.trace.block(block).interference) {
       const auto holds_it = [&](const Cause& cause) {
         return 2 * cause.finding.steps.within(of.steps).count > of.steps.count;

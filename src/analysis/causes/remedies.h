@@ -23,6 +23,15 @@ struct Remedies {
   std::optional<Interval> advice = {};   // Empty if none is worth its trouble.
   Saving advised = {};                   // What that would save.
   Regrids rebalances = {};               // The program's own, if it has any.
+
+  void scale_savings(double factor) {
+    uneven_ns *= factor;
+    unsavable_ns *= factor;
+    weights = weights.times(factor);
+    advised = advised.times(factor);
+    if (spot) spot = spot->times(factor);
+    for (Interval& interval : intervals) interval.saved_ns *= factor;
+  }
 };
 
 // The causes must have been put back, but for turns. Unless one shows that load moves, what changes

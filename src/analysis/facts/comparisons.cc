@@ -28,7 +28,7 @@ Readings named_readings(const Run& run, const Finding& finding, const Readings& 
     if (names_its_own_steps(run, finding)) return std::ranges::binary_search(own, of.place);
     if (!moment.steps.overlaps(finding.steps)) return false;
     if (finding.shape == Shape::kPeriodic && moment.steps.count == 1)
-      return (moment.steps.first - finding.steps.first) % finding.period < finding.steps_a_period();
+      return finding.has_on_beat(moment.steps.first);
     return moment.by_clock || of.ns + of.peers_ns > 0;
   });
 }
@@ -161,8 +161,14 @@ Question question_of_comparison(const Run& run, const Finding& finding) {
     steps.push_back({finding.steps.first - finding.climbing_steps,
                      finding.climbing_steps + finding.steps.count});
   if (!names_its_own_steps(run, finding)) steps = {steps.back()};
-  return {columns_in(run.trace, claim.column), claim.ranks, claim.peers,
-          moments_in(run.series, merged(std::move(steps))), rival_columns(run.trace, finding)};
+  Question question = {columns_in(run.trace, claim.column), claim.ranks, claim.peers,
+                       moments_in(run.series, merged(std::move(steps))),
+                       rival_columns(run.trace, finding)};
+  if (finding.shape == Shape::kPeriodic)
+    question.telling_moments = filtered(question.moments, [&](uint32_t of) {
+      return finding.has_on_beat(run.series.moments[of].steps.first);
+    });
+  return question;
 }
 
 bool check_comparison(const Run& run, const Evidence& evidence, Finding& finding) {
@@ -194,6 +200,8 @@ bool check_comparison(const Run& run, const Evidence& evidence, Finding& finding
     const double found_ns = finding.excess_ns * (evidence.is_whole ? steps : finding.touched_steps);
     lower_savings(std::min(found_ns / sought_ns, 1.0), finding);
   }
+  if (finding.shape == Shape::kScattered && !evidence.is_whole)
+    finding.touched_steps = finding.measured_steps;
   return true;
 }
 

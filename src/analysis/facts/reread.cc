@@ -8,6 +8,7 @@
 #include "analysis/sample/replay.h"
 #include "query/attempts.h"
 #include "query/parallel.h"
+#include "query/progress.h"
 #include "query/step_shares.h"
 
 namespace laggard::analysis {
@@ -17,6 +18,10 @@ namespace {
 constexpr size_t kLeastBlocks = 4;
 // And from so many times more if it needs only their levels, which take a tenth of the time.
 constexpr size_t kLevelsPerValues = 2;
+// The ranks' totals are from the levels of at most so many values, which take a core a second or
+// two. Each list that goes with them counts as the second number.
+constexpr double kMostLevels = 8e9;
+constexpr double kLevelsLikeList = 8000;
 // A few ranks in question are those that decoding keeps best, so each takes only this share as much
 // of what the decoded values lack as another rank does.
 constexpr float kShareOfNamed = 0.2F;
@@ -251,6 +256,14 @@ std::map<uint32_t, std::vector<uint32_t>> by_block(const Series& series,
   return blocks;
 }
 
+// Whether an excerpt has left any out between the first and the last of these.
+bool lacks_blocks(const query::Trace& trace, const Series& series,
+                  std::span<const uint32_t> blocks) {
+  return series.is_excerpt && !blocks.empty() &&
+         !std::ranges::all_of(indexes(blocks.front(), blocks.back()),
+                              [&](size_t of) { return series.has_block(trace, of); });
+}
+
 // `count` moments are read for it in all.
 void take_in(const Sheet& sheet, size_t count, Evidence& evidence) {
   const auto sums_of = [&](size_t place) -> Line& {
@@ -299,11 +312,14 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
   std::map<uint32_t, std::vector<Sheet>> sheets;  // By block.
   for (const size_t i : indexes(questions.size())) {
     const auto own = by_block(series, questions[i].moments);
-    const auto blocks = mapped(own, [](const auto& of) { return of.first; });
+    auto blocks = mapped(own, [](const auto& of) { return of.first; });
     const bool by_levels = decoded != nullptr && levels_can_answer(trace, questions[i]);
     const size_t most_blocks =
         std::max(affordable, kLeastBlocks) * (by_levels ? kLevelsPerValues : 1);
-    found[i].is_whole = blocks.size() <= most_blocks;
+    found[i].is_whole = blocks.size() <= most_blocks && !lacks_blocks(trace, series, blocks);
+    if (blocks.size() > most_blocks && !questions[i].telling_moments.empty())
+      blocks = mapped(by_block(series, questions[i].telling_moments),
+                      [](const auto& of) { return of.first; });
     found[i].quarters_ns.fill(Line(own.empty() ? 0 : trace.ranks()));
     for (const uint32_t block : thinned<uint32_t>(blocks, most_blocks)) {
       sheets[block].push_back({i, own.at(block), counts[i]});
@@ -312,6 +328,7 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
   }
   const auto blocks = mapped(sheets, [](const auto& of) { return of.first; });
   query::Attempts attempts;
+  query::Progress progress("Measuring the findings", blocks.size());
   query::parallel_in_order(
       blocks.size(),
       [&](size_t i) {
@@ -323,6 +340,7 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
       },
       [&](size_t, const std::vector<Sheet>& filled) {
         for (const Sheet& of : filled) take_in(of, counts[of.question], found[of.question]);
+        progress.advance();
       },
       query::worker_count() / trace.tiling().tiles() + 2);
   for (const auto& [block, problem] : attempts.problems) {
@@ -334,7 +352,12 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
 
 RankTotals totals_by_rank(const query::Trace& trace, const Series& series) {
   const auto own = by_block(series, all_but({}, series.moments.size()));
-  const auto blocks = mapped(own, [](const auto& of) { return of.first; });
+  const auto all = mapped(own, [](const auto& of) { return of.first; });
+  const double block_values = static_cast<double>(series.moments.size() * series.regions.size()) /
+                              static_cast<double>(std::max<size_t>(all.size(), 1)) *
+                              (trace.ranks() + kLevelsLikeList);
+  const auto blocks = thinned<uint32_t>(
+      all, std::max(static_cast<size_t>(kMostLevels / block_values), kLeastBlocks));
   const RankTotals none = {std::vector<double>(trace.ranks()), std::vector<double>(trace.ranks())};
   query::Attempts attempts;
   const auto add_up = [&](size_t i) {
@@ -347,6 +370,14 @@ RankTotals totals_by_rank(const query::Trace& trace, const Series& series) {
     for (const auto side : {&RankTotals::work_ns, &RankTotals::other_ns})
       std::ranges::transform(totals.*side, sums.*side, (totals.*side).begin(), std::plus{});
   });
+  if (blocks.size() == all.size()) return totals;
+  const auto recorded_ns = [&](uint32_t block) {
+    return sum_of(own.at(block), [&](uint32_t of) { return series.moments[of].recorded_ns; });
+  };
+  const double times = sum_of(all, recorded_ns) / std::max(sum_of(blocks, recorded_ns), 1.0);
+  for (const auto side : {&RankTotals::work_ns, &RankTotals::other_ns}) {
+    for (double& ns : totals.*side) ns *= times;
+  }
   return totals;
 }
 

@@ -21,6 +21,8 @@ struct Question {
   std::vector<uint32_t> moments = {};     // Rising.
   std::vector<size_t> lead_columns = {};  // Those in which to compare them one by one as well.
   bool asks_for_rises = false;
+  // If there are any, and not all blocks can be read: only those that hold one of these are.
+  std::vector<uint32_t> telling_moments = {};
   // It has no ranks, and needs no rank's single steps. A whole block may then be read by its
   // levels, which all count for the quarter in which it begins.
   bool asks_only_for_totals = false;
@@ -41,8 +43,8 @@ struct Evidence {
   std::vector<Detail> details;
   // Each of the trace's ranks' time in the quarters of those moments.
   std::array<std::vector<float>, 4> quarters_ns;
-  // Unless the question's moments lie in more blocks than can be afforded. Blocks from all over
-  // were read then.
+  // Unless the question's moments lie in more blocks than can be afforded, or an excerpt lacks some
+  // of the steps between them. Blocks from all over were read then.
   bool is_whole = true;
 
   std::vector<float> totals_ns(size_t first_quarter = 0, size_t quarters = 4) const;
@@ -60,7 +62,8 @@ struct RankTotals {
   std::vector<double> other_ns;
 };
 
-// Over the whole series. It reads every block, but of whole ones only the levels.
+// Over the whole series. Of whole blocks it reads only the levels, and in a long series some blocks
+// stand for those around them.
 RankTotals totals_by_rank(const query::Trace& trace, const Series& series);
 
 // The moments that have some of these steps.

@@ -106,12 +106,21 @@ bool keeps_its_period(const Run& run, Finding& finding, std::span<const Reading>
 
 Question question_of_stalls(const Run& run, const Finding& finding,
                             std::span<const uint32_t> peers) {
+  const std::vector<uint32_t> moments = moments_in(run.series, {&finding.steps, 1});
+  const auto lead_ns = [&](uint32_t of) {
+    return run.series.load_of(of, finding.column).imbalance_ns() /
+           run.series.moments[of].steps.count;
+  };
+  // Stalls that are rare would lie in none of a few blocks from all over.
+  const double least_ns =
+      quantile(mapped(moments, lead_ns), kRestQuantile) + kBorneOut * finding.excess_ns;
   return {columns_in(run.trace, finding.column),
           finding.ranks,
           filtered(peers, [&](uint32_t of) { return !finding.names(of); }),
-          moments_in(run.series, {&finding.steps, 1}),
+          moments,
           finding.ranks.empty() ? std::vector<size_t>() : rival_columns(run.trace, finding),
-          true};
+          true,
+          filtered(moments, [&](uint32_t of) { return lead_ns(of) > least_ns; })};
 }
 
 bool check_stalls(const Run& run, const Evidence& evidence, Finding& finding) {

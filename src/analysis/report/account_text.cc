@@ -70,7 +70,7 @@ std::string balance_text(const Report& report) {
   const auto small = [&](const Finding& of) {
     return of.lost_ns < (1 - kGoodBalance) * report.series.wall_ns;
   };
-  const bool is_exact = report.series.moments.size() == report.series.saved_steps;
+  const bool is_exact = !report.series.is_unlisted();
   const bool good = work.balance() >= kGoodBalance && is_exact && sees_all_work(report) &&
                     std::ranges::all_of(report.findings, small) &&
                     report.account.turns_ns < (1 - kGoodBalance) * report.series.wall_ns &&

@@ -94,12 +94,12 @@ struct Writer {
                          length_text(trace, steps, finding.steps_a_period()), period(), first);
     if (finding.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (const auto& claim = finding.claim;
-        finding.shape == Shape::kScattered && claim && !by_clock && !finding.at_least &&
-        finding.steady && claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
-        claim->steps.size() <= kMostCauses)
+        finding.shape == Shape::kScattered && finding.measured_steps == 0 && claim && !by_clock &&
+        !finding.at_least && finding.steady && claim->excess_ns() > claim->peers_ns / 4 &&
+        claim->steps.size() > 1 && claim->steps.size() <= kMostCauses)
       return fmt::format("in steps {}", list_text(claim->steps, ", "));
     if (finding.shape == Shape::kScattered && steps.count > finding.touched_steps)
-      return fmt::format("in {} {} {}",
+      return fmt::format("in {}{} {} {}", finding.measured_steps > 0 ? "at least " : "",
                          count_text(finding.touched_steps, by_clock ? "tick" : "step"),
                          by_clock ? "from" : "among", span);
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
@@ -113,7 +113,7 @@ struct Writer {
         steps.count >= all * (finding.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
     const bool steady = (finding.steady && !finding.has_holes) || finding.shape == Shape::kDrift;
     if (whole && steady && !by_clock && finding.shape == Shape::kAlways &&
-        moments.size() < report.series.saved_steps)
+        report.series.is_unlisted())
       return "throughout, as far as whole windows show";
     // A tick may lie anywhere in a step, so ticks cannot show that every step has it.
     if (whole && steady && by_clock) return "on average over the whole run";
@@ -384,7 +384,7 @@ struct Writer {
   std::string stay() const {
     if (finding.stay_steps == 0) return "";
     const double stay_ns = finding.stay_steps * sum_of(report.series.moments, &Moment::wall_ns) /
-                           report.series.saved_steps;
+                           (report.series.saved_steps - report.series.unread_steps);
     return fmt::format(
         " A rank probably stays heavy for about {}.",
         by_clock ? duration_text(stay_ns) : count_text(std::llround(finding.stay_steps), "step"));

@@ -14,13 +14,12 @@
 #include "analysis/sample/overlap.h"
 #include "analysis/sample/workers.h"
 #include "analysis/series/parts.h"
+#include "analysis/stalls/stretches.h"
+#include "analysis/sums/excerpt.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
-
-// If steps last less than this share of what they hold, their times were not taken on this clock.
-constexpr double kLeastShareOfClock = 0.25;
 
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
   for (const Peers& peers : groups) {
@@ -150,11 +149,13 @@ void book_deaths(Report& report) {
   report.account.finished_ns -= report.account.dead_ns;
 }
 
-void explain_run(const Series& series, Sample& sample, Report& report) {
+// With an excerpt, the series is of that alone, and the report's has the totals of the run.
+void explain_run(const Series& series, Sample& sample, Report& report,
+                 const Excerpt* excerpt = nullptr) {
   const query::Trace& trace = report.trace;
   report.decoded_moments = sample.planes();
-  report.searched_whole = sample.whole();
-  report.loads = series.regions;
+  report.searched_whole = sample.whole() && !series.is_excerpt;
+  report.loads = excerpt != nullptr ? report.series.regions : series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
   report.working_shares.assign(series.regions.size(), 1);
   report.shares_by_stretch.resize(series.regions.size());
@@ -180,8 +181,12 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   if (groups.size() > 1) note_groups(sample, groups, report);
   const std::vector<Range<size_t>> parts =
       hang == 0 ? std::vector<Range<size_t>>() : find_parts(trace, before ? *before : series);
+  const auto add = [&](Explanation found) {
+    if (excerpt != nullptr) excerpt->extend(series, found);
+    add_part(std::move(found), report);
+  };
   if (parts.size() == 1 && !before) {
-    add_part(explain(input), report);
+    add(explain(input));
   } else {
     for (const Range<size_t> moments : parts) {
       const Series own = series.slice(moments);
@@ -192,7 +197,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
       const double share = std::min(1.0 * ranks_of(running).size() / ranks_of(groups).size(), 1.0);
       found.account *= share;
       found.account.finished_ns += (1 - share) * own.wall_ns;
-      add_part(std::move(found), report);
+      add(std::move(found));
     }
     book_time_ahead(series, parts, report.account);
   }
@@ -216,10 +221,6 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   reasons.get()->add_to(report.findings);
 }
 
-bool holds_more_than_the_clock(const Series& series) {
-  return sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
-}
-
 void explain_on_clock(const Series& series, Sample& sample, Report& report) {
   const bool overlaps = holds_more_than_the_clock(series);
   if (overlaps) report.doubled_waits = waits_beside_work(report.trace, series, sample);
@@ -232,21 +233,6 @@ void explain_on_clock(const Series& series, Sample& sample, Report& report) {
   } else {
     explain_run(series, sample, report);
   }
-}
-
-// Totals that are added at the end, such as a GPU's, took no time in that step. Scaling the whole
-// run to the clock would give the step a length that it never had.
-bool ends_with_added_time(const Series& series) {
-  // Ranks that ran ahead also have a long last step, but no more than the clock in all.
-  if (series.source != WallSource::kClock || series.moments.size() < 2 ||
-      !holds_more_than_the_clock(series))
-    return false;
-  const auto share = [](const Moment& of) { return of.wall_ns / (of.recorded_ns + 1); };
-  const Moment& last = series.moments.back();
-  const double usual = median(mapped(series.moments, share));
-  return usual > kLeastShareOfClock && share(last) < kLargeLoss * usual &&
-         last.work.mean_ns > kLargeLoss * series.wall_ns &&
-         last.wall_ns < kLeastSaving * series.wall_ns;
 }
 
 // That step is in the tables of regions, but in no finding.
@@ -276,53 +262,130 @@ void add_time_after_steps(Report& report) {
   merge_findings(hang->findings, report.findings);
 }
 
+void take_tables(Tables tables, Report& report) {
+  report.timeline = std::move(tables.timeline);
+  report.change = std::move(tables.change);
+  report.ranks = std::move(tables.ranks);
+  report.hosts = std::move(tables.hosts);
+}
+
+// Reads the report's series. Unless that finds its stalls too, it returns the search for them.
+std::unique_ptr<StragglerSearch> read_all(const query::Selection& selection, const Effort& effort,
+                                          std::optional<SumsAtHand>& at_hand, Report& report) {
+  const query::Trace& trace = report.trace;
+  const StepRange steps = selection.steps_of_peers(trace);
+  if (at_hand) {
+    report.series = at_hand->series ? *std::move(at_hand->series)
+                                    : read_series(trace, steps, [](size_t, const Summary&) {});
+    return nullptr;
+  }
+  if (is_long(trace, steps, effort)) {
+    report.series = begin_series(trace, steps);
+    report.stragglers = search_stretches(trace, selection, {}, &report.series);
+    settle_series(trace, report.series);
+    return nullptr;
+  }
+  auto search = std::make_unique<StragglerSearch>(
+      trace, selection, kUsualSearchValues * trace.ranks() / (trace.ranks() + kValuesLikeList),
+      Leads::kIgnored);
+  report.series = read_series(trace, steps, std::bind_front(&StragglerSearch::add, search.get()));
+  // Searching values for stalls takes too much memory to go on beside the rest.
+  if (!search->searches_all_values()) return search;
+  report.stragglers = search->finish();
+  return nullptr;
+}
+
+// The sample serves the last pass unless absent ranks, other groups or doubled waits were taken out
+// of it. A whole one is small, and is soon decoded again.
+void finish(const Sample& sample, const Effort& effort, Report& report) {
+  add_time_after_steps(report);
+  const bool is_untouched =
+      report.trace.presence().all_stay() && !report.group && report.doubled_waits.empty();
+  check_findings(effort, is_untouched && !sample.whole() ? &sample : nullptr, report);
+}
+
+void explain_all(std::unique_ptr<StragglerSearch> search, const Effort& effort, Report& report) {
+  const query::Trace& trace = report.trace;
+  Series& series = report.series;
+  Sample sample(trace, series, effort);
+  if (report.group) {
+    report.other_group = busiest_other_group(trace, *report.group, sample, series);
+    narrow_to(trace, *report.group, sample, series);
+  }
+  if (series.wall_ns == 0) series = by_sums(std::move(series));
+  if (series.work.max_ns > 0)
+    report.least_wall_ns = measure_longest_rank(trace, report.group, sample, series);
+  // Explaining leaves workers idle now and then, so the tables are made beside it.
+  std::future<void> tables = std::async(std::launch::async, [&] {
+    if (search) report.stragglers = std::exchange(search, nullptr)->finish();
+    take_tables(draw_up_tables(trace, series), report);
+  });
+  ends_with_added_time(series) ? explain_without_last_step(sample, report)
+                               : explain_on_clock(series, sample, report);
+  tables.get();
+  finish(sample, effort, report);
+}
+
+// Fails, and leaves the report as it is, if an excerpt would miss a cause or cannot be read.
+bool explain_excerpt(SumsAtHand& at_hand, const Effort& effort, Report& report) {
+  const query::Trace& trace = report.trace;
+  const std::optional<Excerpt> excerpt = Excerpt::choose(trace, at_hand.sums, effort);
+  if (!excerpt) return false;
+  at_hand.series.reset();
+  // Damage makes a sample read all other blocks.
+  const auto is_sound = [](const Series& of) { return of.unreadable.empty(); };
+  Report odd = report;
+  std::optional<Series> odd_series = excerpt->read_odd();
+  if (odd_series) {
+    if (!is_sound(*odd_series)) return false;
+    Sample sample(trace, *odd_series, effort);
+    if (!is_sound(*odd_series)) return false;
+    odd.series = *odd_series;
+    explain_run(*odd_series, sample, odd);
+    check_findings(effort, nullptr, odd);
+    std::erase_if(odd.findings,
+                  [&](const Finding& of) { return !excerpt->is_odd(*odd_series, of); });
+    if (odd.findings.empty()) return false;
+  }
+  Series read = excerpt->read();
+  if (!is_sound(read)) return false;
+  Sample sample(trace, read, effort);
+  if (!is_sound(read)) return false;
+  const bool has_longer_rank = measure_longest_rank(trace, std::nullopt, sample, read).has_value();
+  report.series = excerpt->with_all_totals(read);
+  const double odd_ns = excerpt->odd_totals().wall_ns;
+  if (has_longer_rank)
+    report.least_wall_ns = odd_ns + (report.series.wall_ns - odd_ns) / read.longest_over_mean;
+  take_tables(at_hand.sums.tables, report);
+  report.excesses = at_hand.sums.excesses;
+  explain_run(read, sample, report, &*excerpt);
+  report.account += excerpt->odd_account(odd_series, odd.account);
+  std::ranges::max_element(report.parts, {}, &Part::wall_ns)->wall_ns += odd_ns;
+  finish(sample, effort, report);
+  merge_findings(odd.findings, report.findings);
+  if (odd_series) settle_sums(report);
+  return true;
+}
+
 }  // namespace
 
-Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
+Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort,
+               const std::function<void(const Series& totals)>& tell_totals)
     : trace(trace), group(selection.group), grid(selection.grid) {
   const std::vector<uint32_t> peers = rank_list(selection.peers(trace));
   rank_count = peers.size();
   for (const uint32_t rank : peers) cores += trace.threads_of(rank);
-  StragglerSearch search(trace, selection,
-                         kUsualSearchValues * trace.ranks() / (trace.ranks() + kValuesLikeList),
-                         Leads::kIgnored);
-  series = read_series(trace, selection.steps_of_peers(trace),
-                       [&](size_t block, const Summary& summary) { search.add(block, summary); });
-  // Searching values for stalls takes too much memory to go on beside the rest.
-  const bool searches_values = search.searches_all_values();
-  if (searches_values) stragglers = search.finish();
-  Sample sample(trace, series, effort);
-  if (group) {
-    other_group = busiest_other_group(trace, *group, sample, series);
-    narrow_to(trace, *group, sample, series);
+  std::optional<SumsAtHand> at_hand;
+  if (rests_on_sums(trace, selection, effort)) {
+    at_hand = sums_of(trace);
+    if (tell_totals) tell_totals(at_hand->sums.totals);
+    stragglers = at_hand->sums.stalls;
   }
-  if (series.wall_ns == 0) series = by_sums(std::move(series));
-  if (series.work.max_ns > 0) least_wall_ns = measure_longest_rank(trace, group, sample, series);
-  // Explaining leaves workers idle now and then, so the tables are made beside it.
-  std::future<void> tables = std::async(std::launch::async, [&] {
-    if (!searches_values) stragglers = search.finish();
-    timeline = draw_up_timeline(trace, series);
-    // Whatever the balance is in a hang, it is no change in the program's course.
-    const size_t hang = find_hang(trace, series).value_or(0);
-    change = hang > 0 ? find_change(series.slice({0, hang})) : find_change(series);
-    if (change && hang > 0) change->hang = series.moments[hang].steps.first;
-    // Nobody waited for time that was added at the end.
-    const std::optional<Series> timed =
-        ends_with_added_time(series) ? std::optional(series.slice({0, series.moments.size() - 1}))
-                                     : std::nullopt;
-    ranks = find_culprits(trace, timed ? *timed : series, Unit::kRank);
-    hosts = find_culprits(trace, timed ? *timed : series, Unit::kHost);
-  });
-  if (ends_with_added_time(series)) {
-    explain_without_last_step(sample, *this);
-  } else {
-    explain_on_clock(series, sample, *this);
+  if (!at_hand || !explain_excerpt(*at_hand, effort, *this)) {
+    std::unique_ptr<StragglerSearch> search = read_all(selection, effort, at_hand, *this);
+    if (tell_totals && !at_hand && !group) tell_totals(series);
+    explain_all(std::move(search), effort, *this);
   }
-  tables.get();
-  add_time_after_steps(*this);
-  // Its values are the trace's unless absent ranks, other groups or doubled waits were taken out.
-  const bool is_untouched = trace.presence().all_stay() && !group && doubled_waits.empty();
-  check_findings(effort, is_untouched && !sample.whole() ? &sample : nullptr, *this);
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });
@@ -332,6 +395,12 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t i = blocks.first; i < blocks.end(); ++i)
     unbalanced_calls += trace.block(i).unbalanced_calls;
+}
+
+std::optional<Excess> Report::excess_of(const Culprit& rank) const {
+  const size_t place = std::ranges::find(ranks, rank.id, &Culprit::id) - ranks.begin();
+  if (place < excesses.size()) return excesses[place];
+  return find_excess(trace, series, rank, group.has_value());
 }
 
 }  // namespace laggard::analysis

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "analysis/causes/culprits.h"
+#include "analysis/causes/excess.h"
 #include "analysis/causes/explanation.h"
 #include "analysis/sample/workers.h"
 #include "analysis/series/series.h"
@@ -34,8 +35,12 @@ struct OtherGroup {
 // The selection's steps and group narrow everything. Its regions and ranks narrow the tables;
 // totals and findings stay those of all.
 struct Report {
-  Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort = {});
+  // `tell_totals` gets the exact sums before any value is decoded, unless the report is of a group.
+  Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort = {},
+         const std::function<void(const Series& totals)>& tell_totals = {});
 
+  // Of one of `ranks`. With stored sums, only the first kStoredRows have one.
+  std::optional<Excess> excess_of(const Culprit& rank) const;
   double core_hours_lost() const { return series.work.imbalance_ns() * cores / 3.6e12; }
   double share_of_run(double recorded_ns) const {
     return clock_share * recorded_ns / series.wall_ns;
@@ -78,6 +83,7 @@ struct Report {
   std::optional<Change> change;
   std::vector<Culprit> ranks;
   std::vector<Culprit> hosts;
+  std::vector<std::optional<Excess>> excesses;  // Of the first ranks, if they were stored.
   Stragglers stragglers;
   uint64_t unbalanced_calls = 0;  // In the blocks that hold the selected steps.
 };
@@ -85,6 +91,9 @@ struct Report {
 // A few whole lines for a terminal: what to do, where the time went, and the first findings.
 // `words` name the trace on a command line. Without them no command is given.
 std::string short_answer(const query::Trace& trace, std::string_view words = {});
+
+// A few lines of what the exact sums show by themselves, for a reader who must wait for the rest.
+std::string exact_answer(const query::Trace& trace, const Series& totals);
 
 // `name` is what the user called the trace, and `rows` the length of its tables.
 Document to_document(const Report& report, std::string_view name, size_t rows,

@@ -104,11 +104,11 @@ std::string patterns_text(const Report& report) {
   if (most_ns > 0) return fmt::format("is in no finding, though some of it {}", pattern);
   // What a finding leaves of its own cause, or what lasts through one short part, is not tested.
   if (!report.findings.empty() || report.parts.size() > 1) return "is in no finding";
-  return fmt::format(
-      "has no pattern that {}",
-      report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"
-      : has_widened_windows(report.trace, report.series.steps) ? "the widened windows show"
-                                                               : "the trace shows");
+  return fmt::format("has no pattern that {}",
+                     !report.searched_whole ? "the decoded steps show"
+                     : has_widened_windows(report.trace, report.series.steps)
+                         ? "the widened windows show"
+                         : "the trace shows");
 }
 
 // What the findings leave, or that there are none.
@@ -145,7 +145,7 @@ Section stalls(const Report& report, size_t rows) {
   }
   const Table table = episode_table(report.trace, apart, rows, report.grid);
   if (table.rows.empty()) return {};
-  return {"Worst stalls" + cut_text(table.rows.size(), report.stragglers.episodes.size()),
+  return {"Worst stalls" + cut_text(table.rows.size(), report.stragglers.episode_count()),
           {"The last two columns are estimates, and so is a time marked ~."},
           table,
           3};
@@ -206,7 +206,7 @@ Section tree(const Report& report, size_t rows) {
 Section timeline(const Report& report) {
   Section section = {.title = "When (the slowest process's work over the mean)", .timeline = true};
   if (!report.change) {
-    const bool is_exact = report.series.moments.size() == report.series.saved_steps;
+    const bool is_exact = !report.series.is_unlisted();
     section.lines.push_back(fmt::format("No lasting change{} {} on average.",
                                         is_exact ? ":" : " shows in whole windows: at least",
                                         percent_text(report.series.work.over_mean())));
@@ -240,8 +240,7 @@ size_t count_slowest(std::span<const Culprit> all) {
 
 // "advect (62%)", with the marks of an estimate where the bounds leave room for doubt.
 std::string excess_text(const Report& report, const Culprit& rank) {
-  const std::optional<Excess> excess =
-      find_excess(report.trace, report.series, rank, report.group.has_value());
+  const std::optional<Excess> excess = report.excess_of(rank);
   if (!excess) return "";
   const auto share = [&](double ns) { return percent_text(ns / excess->all_work_ns); };
   const bool is_exact = !report.group && share(excess->least_ns) == share(excess->most_ns);
@@ -294,7 +293,7 @@ std::string exactness_text(const Report& report) {
   return fmt::format(
       "{} estimates, from decoded values{}.",
       report.group ? "A group's figures are"
-      : moments < report.series.saved_steps || report.account.harmless_ns > 0 ||
+      : report.series.is_unlisted() || report.account.harmless_ns > 0 ||
               has_decoded_totals(report.trace, report.series) ||
               std::abs(report.account.imbalance_ns - report.series.work.imbalance_ns()) >= 1
           ? "Work is exact. Findings, savings and the split of the waiting are"
@@ -349,6 +348,11 @@ Section coverage(const Report& report, Length length) {
   if (series.is_unlisted())
     section.lines.emplace_back(
         "Where steps lost their lists, the true imbalance is at least what is shown.");
+  if (series.unread_steps > 0)
+    section.lines.push_back(fmt::format(
+        "The tables are of all steps, from stored sums. Causes were sought in {} from all over the "
+        "run, and in any that took far longer than the rest.",
+        count_text(series.saved_steps - series.unread_steps, "step")));
   if (report.unbalanced_calls > 0) {
     section.lines.push_back(
         fmt::format("Unbalanced calls: {} (a begin without an end, or the reverse), so some time "

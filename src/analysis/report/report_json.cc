@@ -149,7 +149,7 @@ Json process_json(const Report& report, const Culprit& rank) {
                {"host", or_null(!host.empty(), valid_utf8(host))},
                {"region", nullptr},
                {"excess", nullptr}};
-  if (const auto excess = find_excess(trace, report.series, rank, report.group.has_value())) {
+  if (const auto excess = report.excess_of(rank)) {
     json["region"] = region_name(trace, excess->column);
     json["excess"] = {{"ns", std::round(excess->ns)},
                       {"least_ns", std::floor(excess->least_ns)},
@@ -246,8 +246,8 @@ void add_tables(const Report& report, Json& json) {
                 {"inclusive_ns", std::round(of.inclusive_ns)}};
   });
   json["change"] = change_json(report.change);
-  json["processes_exact"] = !report.group && !has_decoded_totals(trace, report.series) &&
-                            report.series.moments.size() == report.series.saved_steps;
+  json["processes_exact"] =
+      !report.group && !has_decoded_totals(trace, report.series) && !report.series.is_unlisted();
   json["process_count"] = report.ranks.size();
   json["processes"] = array_of(
       report.ranks, [&](const Culprit& of) { return process_json(report, of); }, kJsonRows);
@@ -258,7 +258,7 @@ void add_tables(const Report& report, Json& json) {
         return with_blame({{"host", valid_utf8(trace.hosts().names[of.id])}}, of);
       },
       kJsonRows);
-  json["episode_count"] = report.stragglers.episodes.size();
+  json["episode_count"] = report.stragglers.episode_count();
   json["episode_limits"] = describe_limits(report.stragglers);
   json["episodes"] = array_of(
       report.stragglers.episodes,
@@ -267,6 +267,7 @@ void add_tables(const Report& report, Json& json) {
 
 void add_coverage(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
+  json["unread_steps"] = report.series.unread_steps;
   json["decoded_windows"] = report.decoded_moments;
   json["gaps"] =
       array_of(filtered(trace.windows(report.series.steps), std::not_fn(&query::Window::saved)),

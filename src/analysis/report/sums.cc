@@ -149,20 +149,10 @@ void scale_to_clock(double factor, Explanation& found) {
   found.part.wall_ns *= factor;
   found.account *= factor;
   found.leftover = found.leftover.at_most(factor * found.leftover.ns);
-  for (Finding& finding : found.findings) {
-    finding.set_saving(finding.saving().times(factor));
-    for (std::optional<Saving>* of : {&finding.dealt_out, &finding.alone}) {
-      if (*of) *of = (*of)->times(factor);
-    }
-  }
+  for (Finding& finding : found.findings) finding.scale_savings(factor);
   if (!found.remedies) return;
   Remedies& remedies = *found.remedies;
-  remedies.uneven_ns *= factor;
-  remedies.unsavable_ns *= factor;
-  remedies.weights = remedies.weights.times(factor);
-  remedies.advised = remedies.advised.times(factor);
-  if (remedies.spot) remedies.spot = remedies.spot->times(factor);
-  for (Interval& interval : remedies.intervals) interval.saved_ns *= factor;
+  remedies.scale_savings(factor);
   if (remedies.rebalances.cost_ns) *remedies.rebalances.cost_ns *= factor;
 }
 

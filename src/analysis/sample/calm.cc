@@ -11,8 +11,7 @@ namespace {
 // With the one that follows each stop, in which the others may still wait for the stopped rank.
 std::vector<bool> stopped_moments(const query::Trace& trace, const Series& series) {
   std::vector<bool> stopped(series.moments.size());
-  const Range<size_t> blocks = trace.blocks(series.steps);
-  for (const size_t block : indexes(blocks.first, blocks.end())) {
+  for (const size_t block : blocks_of(trace, series)) {
     for (const Interference& of : trace.block(block).interference) {
       if (of.stopped_ns == 0 || !of.steps.overlaps(series.steps)) continue;
       const size_t end = std::min(series.moment_from(of.steps.end()) + 1, stopped.size());

@@ -172,9 +172,9 @@ class Chooser {
 };
 
 // Half of the moments are spread evenly over half of the blocks, or all if they can be afforded.
-void choose_evenly(const Series& series, size_t count, size_t most_blocks, Chooser& chooser) {
+void choose_evenly(const Series& series, size_t blocks, size_t count, size_t most_blocks,
+                   Chooser& chooser) {
   const size_t moments = series.moments.size();
-  const size_t blocks = series.moments.back().block - series.moments.front().block + 1;
   const size_t places = std::min(count, (most_blocks + 1) / 2);
   for (size_t i = 0; i < count; ++i) {
     // Golden strides, so that no period of the program's is met always in the same phase.
@@ -205,10 +205,16 @@ Effort Effort::for_steps(const query::Trace& trace, size_t steps) {
   return {scaled(usual.decoded_values), held, scaled(usual.measured_values)};
 }
 
+Effort Effort::reading(const query::Trace& trace, size_t steps) const {
+  Effort own = *this;
+  own.steps_of_excerpt = steps;
+  own.lists_read_whole = steps * (trace.regions().size() + kListsLikeStep);
+  return own;
+}
+
 size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values) {
   size_t planes = kBlockSteps;
-  const Range<size_t> blocks = trace.blocks(series.steps);
-  for (const size_t block : indexes(blocks.first, blocks.end()))
+  for (const size_t block : blocks_of(trace, series))
     planes = std::max(planes, trace.block(block).shape.windows.size());
   return values / std::max<size_t>(planes * trace.ranks() * series.regions.size(), 1);
 }
@@ -228,7 +234,7 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
   const size_t most_blocks =
       std::max(affordable_blocks(trace, series, effort.decoded_values), kLeastBlocks);
   Chooser chooser(trace, series);
-  choose_evenly(series, count / 2, most_blocks, chooser);
+  choose_evenly(series, blocks_of(trace, series).size(), count / 2, most_blocks, chooser);
   chooser.choose_leaders();
   chooser.choose_neighbours();
   for (size_t draw = chooser.count(); draw < count; ++draw)

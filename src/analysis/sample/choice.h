@@ -17,8 +17,15 @@ struct Effort {
   size_t held_values = 80'000'000;         // Four bytes each.
   size_t measured_values = 1'400'000'000;  // For each fact that the last pass measures.
 
-  // All three in their usual proportions, with room for so many steps of that trace.
+  // A run with more lists is searched in an excerpt. They count as cost_in_lists() does, and each
+  // takes a core about a microsecond.
+  size_t lists_read_whole = 4'000'000;
+  size_t steps_of_excerpt = 6144;  // It gets more if so few cannot stand for the run.
+
+  // The first three in their usual proportions, with room for so many steps of that trace.
   static Effort for_steps(const query::Trace& trace, size_t steps);
+  // The same, but a run with more than so many steps is searched in an excerpt of as many.
+  Effort reading(const query::Trace& trace, size_t steps) const;
 };
 
 // How many of the series' blocks hold so many values.

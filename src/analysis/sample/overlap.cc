@@ -9,6 +9,25 @@
 
 namespace laggard::analysis {
 
+bool holds_more_than_the_clock(const Series& series) {
+  return sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
+}
+
+bool ends_with_added_time(const Series& series) {
+  // If steps last less than this share of what they hold, their times were not taken on this clock.
+  constexpr double kLeastShareOfClock = 0.25;
+  // Ranks that ran ahead also have a long last step, but no more than the clock in all.
+  if (series.source != WallSource::kClock || series.moments.size() < 2 ||
+      !holds_more_than_the_clock(series))
+    return false;
+  const auto share = [](const Moment& of) { return of.wall_ns / (of.recorded_ns + 1); };
+  const Moment& last = series.moments.back();
+  const double usual = median(mapped(series.moments, share));
+  return usual > kLeastShareOfClock && share(last) < kLargeLoss * usual &&
+         last.work.mean_ns > kLargeLoss * series.wall_ns &&
+         last.wall_ns < kLeastSaving * series.wall_ns;
+}
+
 std::vector<size_t> waits_beside_work(const query::Trace& trace, const Series& series,
                                       const Sample& sample) {
   if (sample.planes() == 0 || series.work.mean_ns > (1 + kLeastSaving) * series.wall_ns) return {};

@@ -14,6 +14,19 @@ struct Unreadable {
   std::string complaint;
 };
 
+// How many steps or windows of the block have lists of their own.
+inline size_t moments_in(const query::Block& block) {
+  return block.shape.step_lists ? block.times.size() : block.shape.windows.size();
+}
+
+// Analysing a step takes as long as reading so many lists.
+inline constexpr size_t kListsLikeStep = 20;
+
+// The time of reading those lists and of analysing their steps, as a number of lists.
+inline size_t cost_in_lists(const query::Block& block) {
+  return moments_in(block) * (block.columns.size() + kListsLikeStep);
+}
+
 // A sentence for each thing that `steps` lack.
 std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange steps,
                                        std::span<const Unreadable> unreadable);

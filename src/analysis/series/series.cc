@@ -13,6 +13,7 @@
 #include "query/figures.h"
 #include "query/means.h"
 #include "query/parallel.h"
+#include "query/progress.h"
 
 namespace laggard::analysis {
 namespace {
@@ -141,6 +142,7 @@ Series Series::slice(Range<size_t> part) const {
   append(own.moments, std::span(moments).subspan(part.first, part.count));
   append(own.loads,
          std::span(loads).subspan(part.first * regions.size(), part.count * regions.size()));
+  own.is_excerpt = is_excerpt;
   own.regions.resize(regions.size());
   for (size_t i = 0; i < own.loads.size(); ++i)
     own.regions[i % regions.size()] += own.loads[i].load();
@@ -148,39 +150,68 @@ Series Series::slice(Range<size_t> part) const {
   return own;
 }
 
-Series read_series(const query::Trace& trace, StepRange steps,
-                   const std::function<void(size_t block, const Summary&)>& visit,
+Series Series::without_moments() const {
+  return {steps,      has_waits,   source,  longest_over_mean, {},   {},
+          unreadable, saved_steps, wall_ns, recorded_ns,       work, regions};
+}
+
+Series read_series(const query::Trace& trace, StepRange steps, const VisitSummary& visit,
                    std::span<const Unreadable> left_out) {
-  Series series = {.steps = trace.whole_windows(steps),
-                   .unreadable = {left_out.begin(), left_out.end()}};
+  Series series = begin_series(trace, steps);
+  append(series.unreadable, left_out);
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  const auto is_wanted = [&](size_t of) {
+    return std::ranges::count(left_out, trace.block(of).steps(), &Unreadable::steps) == 0;
+  };
+  add_blocks(trace, filtered(indexes(blocks.first, blocks.end()), is_wanted), visit, series);
+  settle_series(trace, series);
+  return series;
+}
+
+Series begin_series(const query::Trace& trace, StepRange steps) {
+  Series series = {.steps = trace.whole_windows(steps)};
   series.regions.resize(trace.regions().size());
   const Range<size_t> blocks = trace.blocks(series.steps);
-  series.moments.reserve(blocks.count * kBlockSteps);
+  series.moments.reserve(sum_of(indexes(blocks.first, blocks.end()),
+                                [&](size_t of) { return moments_in(trace.block(of)); }));
   series.loads.reserve(series.moments.capacity() * series.regions.size());
+  return series;
+}
+
+void add_blocks(const query::Trace& trace, std::span<const size_t> blocks,
+                const VisitSummary& visit, Series& series) {
+  query::Progress progress("Reading the lists", blocks.size());
   const auto read = [&](size_t i) -> Series {
-    const StepRange own = trace.block(blocks.first + i).steps();
-    if (std::ranges::count(left_out, own, &Unreadable::steps) > 0) return {};
     try {
-      const Summary summary = query::settled_summary(trace, blocks.first + i);
-      visit(blocks.first + i, summary);
-      return piece_of(trace, blocks.first + i, summary, series.steps);
+      const Summary summary = query::settled_summary(trace, blocks[i]);
+      visit(blocks[i], summary);
+      return piece_of(trace, blocks[i], summary, series.steps);
     } catch (const format::Unanswered&) {
       throw;  // That is no damage to work around.
     } catch (const Error& error) {
-      return {.unreadable = {{own, error.what()}}};
+      return {.unreadable = {{trace.block(blocks[i]).steps(), error.what()}}};
     }
   };
-  query::parallel_in_order(blocks.count, read, [&](size_t, const Series& piece) {
+  query::parallel_in_order(blocks.size(), read, [&](size_t, const Series& piece) {
     append(series.moments, piece.moments);
     append(series.loads, piece.loads);
     append(series.unreadable, piece.unreadable);
     for (size_t i = 0; i < piece.regions.size(); ++i) series.regions[i] += piece.regions[i];
+    progress.advance();
   });
+}
+
+void settle_series(const query::Trace& trace, Series& series) {
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
     series.has_waits |= series.regions[column].max_ns > 0;
   series.source = wall_source(trace, series.has_waits && !lacks_waits(series));
   series.add_up();
-  return series;
+}
+
+std::vector<size_t> blocks_of(const query::Trace& trace, const Series& series) {
+  const Range<size_t> all = trace.blocks(series.steps);
+  return filtered(indexes(all.first, all.end()),
+                  [&](size_t of) { return series.has_block(trace, of); });
 }
 
 }  // namespace laggard::analysis

@@ -67,6 +67,10 @@ struct Series {
   double recorded_ns = 0;
   Load work = {};
   std::vector<Load> regions = {};  // By column.
+  // Of a long run, only some blocks may have moments. Its sums may then be those of all the same,
+  // and so hold so many steps that are in no moment.
+  bool is_excerpt = false;
+  uint64_t unread_steps = 0;
 
   // With no column, that of total work.
   Load load_of(size_t moment, std::optional<size_t> column) const {
@@ -74,9 +78,13 @@ struct Series {
   }
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
+  bool has_block(const query::Trace& trace, size_t block) const {
+    const size_t first = moment_from(std::max(trace.block(block).steps().first, steps.first));
+    return first < moments.size() && moments[first].block == block;
+  }
   double step_ns() const { return recorded_ns / saved_steps; }
   // Whether some steps are known only together.
-  bool is_unlisted() const { return moments.size() < saved_steps; }
+  bool is_unlisted() const { return moments.size() + unread_steps < saved_steps; }
   bool in_ticks() const { return moments.back().by_clock; }
   // The moments, but not their regions.
   void add_up();
@@ -84,13 +92,24 @@ struct Series {
   void trust_waits();
   // Some of its moments as a run of their own. The regions' sums are then rough.
   Series slice(Range<size_t> part) const;
+  Series without_moments() const;
 };
+
+using VisitSummary = std::function<void(size_t block, const Summary&)>;
 
 // Shows each summary to `visit` as well, from any thread, so that none is decoded twice. Throws
 // Error if more than a few blocks cannot be read, besides those that are `left_out`.
-Series read_series(const query::Trace& trace, StepRange steps,
-                   const std::function<void(size_t block, const Summary&)>& visit,
+Series read_series(const query::Trace& trace, StepRange steps, const VisitSummary& visit,
                    std::span<const Unreadable> left_out = {});
+
+// The same in three stages, for a caller that chooses the blocks. They must rise.
+Series begin_series(const query::Trace& trace, StepRange steps);
+void add_blocks(const query::Trace& trace, std::span<const size_t> blocks,
+                const VisitSummary& visit, Series& series);
+void settle_series(const query::Trace& trace, Series& series);
+
+// The blocks that have its moments.
+std::vector<size_t> blocks_of(const query::Trace& trace, const Series& series);
 
 // Whether the ranks with most work are known only from decoded values in some of its blocks, since
 // a region's kind was settled otherwise after them.

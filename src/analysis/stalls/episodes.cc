@@ -275,6 +275,40 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
     append(found.periodic, some.periodic);
     append(found.spells, some.spells);
   });
+  sort_episodes(found);
+}
+
+void mark_long_periods(StepRange searched, Stragglers& found) {
+  std::map<uint32_t, std::vector<Episode*>> by_column;
+  for (Episode& of : found.episodes) {
+    if (of.period == 0 && (of.ranks.size() >= kLeastSpaced || of.ranks.back() == 0))
+      by_column[of.column].push_back(&of);
+  }
+  for (auto& [column, episodes] : by_column) {
+    const auto stride_of = [](const Episode* of) {
+      return std::accumulate(
+          of->ranks.begin(), of->ranks.end(), uint64_t{0},
+          [&](uint64_t all, uint64_t rank) { return std::gcd(all, rank - of->ranks[0]); });
+    };
+    std::erase_if(episodes, [&](const Episode* of) { return stride_of(of) == 1; });
+    auto drafts = mapped(episodes, [&](const Episode* of) { return Draft{{of}, stride_of(of)}; });
+    mark_periods(drafts, searched);
+    for (const size_t i : indexes(drafts.size())) {
+      if (drafts[i].period == 0) continue;
+      episodes[i]->period = drafts[i].period;
+      found.periodic.push_back(std::exchange(*episodes[i], {}));
+    }
+  }
+  std::erase_if(found.episodes, [](const Episode& of) { return of.ranks.empty(); });
+  std::map<std::pair<uint64_t, uint32_t>, const Episode*> output;  // By first step and column.
+  for (const Episode& of : found.periodic) output[{of.steps.first, of.column}] = &of;
+  std::erase_if(found.spells, [&](const Spell& of) {
+    const auto own = output.find({of.steps.first, of.column});
+    return own != output.end() && std::ranges::binary_search(own->second->ranks, of.rank);
+  });
+}
+
+void sort_episodes(Stragglers& found) {
   for (std::vector<Episode>* episodes : {&found.episodes, &found.periodic}) {
     std::ranges::sort(*episodes, {}, [](const Episode& of) {
       return std::tuple(-of.excess_ns(), of.steps.first, of.rank, of.column);

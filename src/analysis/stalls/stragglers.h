@@ -36,6 +36,9 @@ struct Stragglers {
   // Rank 0 or evenly spaced ranks at even intervals, as writers of output are.
   std::vector<Episode> periodic;
   std::vector<Spell> spells;  // Each rank's part in `episodes`. These alone are in no order.
+  // So many milder ones were not kept in each list.
+  uint64_t more_episodes = 0;
+  uint64_t more_periodic = 0;
   std::vector<Unreadable> unreadable;
   // Of the selected blocks' steps: those whose values were not searched, and those that had more
   // stalls than the writer had room for, or the search time.
@@ -46,11 +49,19 @@ struct Stragglers {
   uint64_t summed_steps = 0;
   uint64_t blind_steps = 0;
   uint64_t ticks = 0;
+
+  uint64_t episode_count() const { return episodes.size() + more_episodes; }
+  uint64_t periodic_count() const { return periodic.size() + more_periodic; }
 };
 
 // Fills the two lists. All spells take part in what recurs, but only selected ones are listed.
 void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, StepRange searched,
                    const query::Selection& selection, Stragglers& found);
+
+// For lists that were joined from several searches: finds the periods that were too long for each,
+// and puts the worst first.
+void mark_long_periods(StepRange searched, Stragglers& found);
+void sort_episodes(Stragglers& found);
 
 // About three seconds of one core. In a selection with more values, the lists say where to look.
 inline constexpr double kUsualSearchValues = 5e8;
@@ -82,10 +93,8 @@ class StragglerSearch {
   bool whole_;  // All selected values will be searched.
 };
 
-inline Stragglers find_stragglers(const query::Trace& trace, const query::Selection& selection,
-                                  double most_values = kUsualSearchValues) {
-  return StragglerSearch(trace, selection, most_values, Leads::kFollowed).finish();
-}
+Stragglers find_stragglers(const query::Trace& trace, const query::Selection& selection,
+                           double most_values = kUsualSearchValues);
 
 // Whether the trace ends before the episode does, so that it may be a lasting change.
 bool is_ongoing(const query::Trace& trace, const Episode& episode);

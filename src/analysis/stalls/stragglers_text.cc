@@ -79,7 +79,7 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
 
 std::string describe_periodic(const Stragglers& found) {
   return fmt::format("Left out as periodic output: {}. --periodic lists them.",
-                     count_text(found.periodic.size(), "episode"));
+                     count_text(found.periodic_count(), "episode"));
 }
 
 std::vector<std::string> describe_limits(const Stragglers& found) {

@@ -97,13 +97,16 @@ double error_ns(const Sample& sample, size_t plane, const Meeting& meeting) {
   return std::sqrt(sum_of(meeting.work, square) + sum_of(meeting.waits, square));
 }
 
-Player::Player(const Input& input, WaitModel& model, Lines& lines)
+bool has_single_steps(const Input& input) {
+  return !input.series.in_ticks() && !has_widened_windows(input.trace, input.series.steps);
+}
+
+Player::Player(const Input& input, bool shows_steps, WaitModel& model, Lines& lines)
     : input_(input),
       model_(model),
       lines_(lines),
       totals_ns_(model.meetings.size(), std::vector<double>(model.partners.size())),
-      shows_steps_(!input.series.in_ticks() &&
-                   !has_widened_windows(input.trace, input.series.steps)) {
+      shows_steps_(shows_steps) {
   model.met.clear();
   lines.clocks.assign(input.sample.ranks(), 0);
   for (std::vector<float>* line : {&lines.arrivals, &lines.ends, &lines.unplayed})

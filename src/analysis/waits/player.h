@@ -28,6 +28,9 @@ struct MeetingTimes {
 // How far decoding can have moved a rank's time from one meeting to the next.
 double error_ns(const Sample& sample, size_t plane, const Meeting& meeting);
 
+// Whether single steps are known, and not just ticks or widened windows.
+bool has_single_steps(const Input& input);
+
 // What all ranks have of the waiting that a model leaves unplayed, up to the shortest wait.
 using Transfer = float (*)(std::span<const float> unplayed_ns, float shortest_ns);
 
@@ -53,9 +56,8 @@ class Player {
   };
 
   // It gives the model its `met`. Both must outlive it.
-  Player(const Input& input, WaitModel& model, Lines& lines);
+  Player(const Input& input, bool shows_steps, WaitModel& model, Lines& lines);
 
-  // Whether single steps are known, and not just ticks or widened windows.
   bool shows_steps() const { return shows_steps_; }
   // Of the clocks in the wait at hand.
   double error_ns() const { return error_ns_; }

@@ -143,9 +143,8 @@ struct Judge {
 }  // namespace
 
 bool was_any_stopped(const query::Trace& trace, const Series& series) {
-  const Range<size_t> blocks = trace.blocks(series.steps);
   double stopped_ns = 0;
-  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+  for (const size_t block : blocks_of(trace, series)) {
     for (const Interference& interference : trace.block(block).interference)
       stopped_ns += interference.stopped_ns;
   }

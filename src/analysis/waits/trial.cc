@@ -20,7 +20,7 @@ Fit Trial::fit(std::vector<Partners> partners, size_t most_planes) const {
   fit.misfits_ns.resize(meetings_.size());
   std::vector<std::vector<float>> transfers_ns(meetings_.size());
   thread_local Player::Lines lines;
-  Player player(input_, fit.model, lines);
+  Player player(input_, shows_steps_, fit.model, lines);
   double steps = 0;
   for (size_t i = 0; const uint32_t plane : first_of(planes_, most_planes)) {
     player.begin_plane();

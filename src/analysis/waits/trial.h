@@ -20,6 +20,7 @@ class Trial {
 
  private:
   const Input& input_;
+  bool shows_steps_ = has_single_steps(input_);
   std::vector<Meeting> meetings_;
   std::vector<uint32_t> planes_;
   std::vector<MeetingTimes> times_;  // By plane and meeting.
