@@ -43,6 +43,7 @@ FIRST_WIDE_SEED = 8_000_000_000
 WIDE = [ManyRegions, Particles, ManyRegions, Particles, WideClimate]  # In turn.
 # The steps for which a report has room with 98,304 ranks and 100 regions, and with 32,768 ranks and 40.
 SEARCH_STEPS = (16, 58)
+READ_STEPS = 6144  # Those of a long run's excerpt.
 # By a seed's last digit.
 APPLICATIONS = {1: Solver, 3: Climate, 5: Coupled, 7: Training, 9: Training}
 
@@ -70,7 +71,8 @@ def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (),
          large: str = "none") -> Marks:
     program = draw(seed, measured, long, ranks, counts)
     run = program.run()
-    tracing = Tracing(program, program.length(run), laggard, writer, search_steps_of(seed, large))
+    tracing = Tracing(program, program.length(run), laggard, writer, search_steps_of(seed, large),
+                      READ_STEPS if large == "excerpts" else 0)
     marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {tracing.search_steps or 'all'} steps searched, "
                          f"{run.wall / 1e9:.3g} s:", *program.story])
     with tempfile.TemporaryDirectory() as scratch:
@@ -149,8 +151,9 @@ def main() -> int:
     parser.add_argument("--commands", nargs="+", choices=COMMANDS, default=COMMANDS)
     parser.add_argument("--counts", action="store_true", help="solvers that count their cells and bytes")
     parser.add_argument("--long", action="store_true", help="runs so long that some steps stand for the others")
-    parser.add_argument("--large", choices=["none", "half", "all"], default="none",
-                        help="the runs whose report has room for as few steps as that of a large run")
+    parser.add_argument("--large", choices=["none", "half", "all", "excerpts"], default="none",
+                        help="the runs whose report has room for as few steps as that of a large run; with "
+                        "--long, `excerpts` reads each as one that is longer still")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
     parser.add_argument("--keep", type=Path, help="a folder for the traces. Those that it has are used again, so "
                         "empty it when the writing of traces has changed")

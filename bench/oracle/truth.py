@@ -51,8 +51,11 @@ class Marks:
 class Tracing:
     """How a program's runs are traced: by steps or ticks, with a clock or without, and on what budget."""
 
-    def __init__(self, program: Program, wall: float, laggard: Path, writer: Path, search_steps: int = 0) -> None:
-        """With `search_steps`, the report has room for only so many steps, as it has in a large run."""
+    def __init__(self, program: Program, wall: float, laggard: Path, writer: Path, search_steps: int = 0,
+                 read_steps: int = 0) -> None:
+        """With `search_steps`, the report has room for only so many steps, as it has in a large run. With
+        `read_steps`, it reads an excerpt of so many, as it does of a long run."""
+        self.read_steps = read_steps
         self.program, self.laggard, self.writer, self.search_steps = program, laggard, writer, search_steps
         random = program.random
         self.kind = str(random.choice(list(program.tracings), p=list(program.tracings.values())))
@@ -143,6 +146,8 @@ class Truth:
     def text(self, command: str, *words: object) -> str:
         if command == "report" and self.tracing.search_steps:
             words = (*words, "--search-steps", self.tracing.search_steps)
+        if command == "report" and self.tracing.read_steps:
+            words = (*words, "--read-steps", self.tracing.read_steps)
         return call(self.tracing.laggard, command, self.path, *words)
 
     def ask(self, command: str, *words: object) -> list[Record]:

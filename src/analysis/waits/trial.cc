@@ -5,7 +5,8 @@
 
 namespace laggard::analysis {
 
-Trial::Trial(const Input& input, std::vector<Meeting> meetings, std::span<const uint32_t> planes)
+PartnerTrial::PartnerTrial(const Input& input, std::vector<Meeting> meetings,
+                           std::span<const uint32_t> planes)
     : input_(input),
       meetings_(std::move(meetings)),
       planes_(planes.begin(), planes.end()),
@@ -15,7 +16,7 @@ Trial::Trial(const Input& input, std::vector<Meeting> meetings, std::span<const 
   });
 }
 
-Fit Trial::fit(std::vector<Partners> partners, size_t most_planes) const {
+Fit PartnerTrial::fit(std::vector<Partners> partners, size_t most_planes) const {
   Fit fit = {{meetings_, std::move(partners)}};
   fit.misfits_ns.resize(meetings_.size());
   std::vector<std::vector<float>> transfers_ns(meetings_.size());

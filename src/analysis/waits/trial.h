@@ -9,10 +9,10 @@
 
 namespace laggard::analysis {
 
-class Trial {
+class PartnerTrial {
  public:
   // The input must outlive it. It uses all workers.
-  Trial(const Input& input, std::vector<Meeting> meetings, std::span<const uint32_t> planes);
+  PartnerTrial(const Input& input, std::vector<Meeting> meetings, std::span<const uint32_t> planes);
 
   // Gives the model and its misfits, which go by squares, in so many of the planes. Every slow
   // transfer counts as misfit, since the wrong partners would otherwise explain any wait.
