@@ -327,8 +327,11 @@ void explain_all(std::unique_ptr<StragglerSearch> search, const Effort& effort, 
 }
 
 // Fails, and leaves the report as it is, if an excerpt would miss a cause or cannot be read.
-bool explain_excerpt(SumsAtHand& at_hand, const Effort& effort, Report& report) {
+bool explain_excerpt(SumsAtHand& at_hand, Effort effort, Report& report) {
   const query::Trace& trace = report.trace;
+  // With few ranks every step would fit, but searching so many takes seconds.
+  effort.held_values = std::min(
+      effort.held_values, Effort::for_steps(trace, effort.steps_of_excerpt * 4 / 3).held_values);
   const std::optional<Excerpt> excerpt = Excerpt::choose(trace, at_hand.sums, effort);
   if (!excerpt) return false;
   at_hand.series.reset();

@@ -278,9 +278,9 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
   sort_episodes(found);
 }
 
-void mark_long_periods(StepRange searched, Stragglers& found) {
+void mark_long_periods(StepRange searched, size_t among, Stragglers& found) {
   std::map<uint32_t, std::vector<Episode*>> by_column;
-  for (Episode& of : found.episodes) {
+  for (Episode& of : std::span(found.episodes).first(std::min(found.episodes.size(), among))) {
     if (of.period == 0 && (of.ranks.size() >= kLeastSpaced || of.ranks.back() == 0))
       by_column[of.column].push_back(&of);
   }

@@ -59,8 +59,9 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
                    const query::Selection& selection, Stragglers& found);
 
 // For lists that were joined from several searches: finds the periods that were too long for each,
-// and puts the worst first.
-void mark_long_periods(StepRange searched, Stragglers& found);
+// `among` the first so many episodes.
+void mark_long_periods(StepRange searched, size_t among, Stragglers& found);
+// Puts the worst first.
 void sort_episodes(Stragglers& found);
 
 // About three seconds of one core. In a selection with more values, the lists say where to look.

@@ -63,7 +63,7 @@ void take_in(Stragglers some, uint64_t first_step, Stragglers& all) {
 
 Stragglers search_stretches(const query::Trace& trace, const query::Selection& selection,
                             const StretchLimits& limits, Series* series) {
-  // Output that comes too seldom for one stretch to show its period must be among those kept.
+  // Output that comes too seldom for one stretch to show its period is sought among the worst.
   constexpr size_t kLeastKept = 2000;
   const std::vector<Range<size_t>> stretches = stretches_of(trace, selection.steps, limits.lists);
   const StepRange whole = selection.steps.within({0, trace.steps()});
@@ -87,7 +87,8 @@ Stragglers search_stretches(const query::Trace& trace, const query::Selection& s
     if (progress) progress->advance();
   }
   if (stretches.size() > 1) {
-    mark_long_periods(whole, all);
+    sort_episodes(all);
+    mark_long_periods(whole, kLeastKept, all);
     sort_episodes(all);
   }
   if (limits.most_kept) keep_worst(*limits.most_kept, all);
