@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "model/error.h"
 #include "model/quantile.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -131,6 +132,8 @@ int run(int argc, char** argv) {
   app.add_flag("--ticks", shape.by_clock, "The program marks no steps");
   app.add_option("--spread", options.conditions.spread, "Of the ranks' loads [0.01]");
   app.add_option("--noise", options.conditions.noise, "Of a rank's work in a step [0.015]");
+  app.add_option("--victims", options.conditions.victims, "Ranks that turn slow, such as a rack's");
+  app.add_option("--tile-ranks", shape.settings.tile_ranks, "As for `laggard run`");
   app.add_option("--measured", noise_file, "Timings whose noise is borrowed instead");
   app.add_option("--wait-regions", wait_regions, "Of those timings")->delimiter(',');
   app.add_option("--reach", reach, "Of the running median that they are held against [8]");
@@ -140,6 +143,7 @@ int run(int argc, char** argv) {
   app.add_flag("--least", options.finds_least, "Find the least slowdown that is told in 95%");
   app.add_flag("--verbose", options.verbose, "Print each miss and each false alert");
   CLI11_PARSE(app, argc, argv);
+  if (options.conditions.victims > shape.ranks) throw Error("there are more victims than ranks");
   shape.ranks_a_host = std::min(shape.ranks / 2, 32U);
   std::optional<MeasuredNoise> measured;
   if (!noise_file.empty())

@@ -58,7 +58,8 @@ Program::Program(const Conditions& conditions, uint64_t seed)
       work_(loads_),
       seconds_(loads_),
       borrowed_(loads_.size()) {
-  const uint32_t count = random_() % 2 == 0 ? 1 : conditions.shape.ranks_a_host;
+  const uint32_t drawn = random_() % 2 == 0 ? 1 : conditions.shape.ranks_a_host;
+  const uint32_t count = conditions.victims > 0 ? conditions.victims : drawn;
   victims_ = {static_cast<uint32_t>(random_() % (loads_.size() / count)) * count, count};
   regrid(0);
 }

@@ -27,6 +27,7 @@ struct Conditions {
   // Standard deviations: of a rank's work in a step if no noise was measured, and of its load.
   float noise = 0.015F;
   float spread = 0.01F;
+  uint32_t victims = 0;  // So many neighbours turn slow. If zero, one rank does or else one host.
 };
 
 class Program {

@@ -79,10 +79,10 @@ std::string alert_text(const Alert& alert) {
                        alert.are_unheard() ? ", which cannot be heard" : "",
                        places_text(whereabouts_of(alert)));
   }
-  return fmt::format(
-      "{}: {} {} {:.0f}% longer than before, compared with the other ranks, mostly {}", opening,
-      who(alert), alert.count() == 1 ? "works" : "work", 100 * alert.excess(),
-      place_text(alert.region(), /*is_guess=*/false));
+  return fmt::format("{}: {} {} {:.0f}% longer than before, compared with the other ranks{}",
+                     opening, who(alert), alert.count() == 1 ? "works" : "work",
+                     100 * alert.excess(),
+                     alert.region().empty() ? "" : ", mostly in " + printable(alert.region()));
 }
 
 std::string recovery_text(const Alert& alert) {

@@ -23,10 +23,12 @@ struct Trouble {
   Time culprits_work{};  // In each step meanwhile.
   size_t region = kIce;  // The other one is in no ordinary step, like a checkpoint.
   bool marks_steps = true;
+  bool fills_tile = false;  // All ranks of the culprit's tile are like it.
 };
 constexpr Trouble kHang = {40s, 40s};
 constexpr Trouble kCheckpoint = {40s, 40s, kAddedRegion};
 constexpr Trouble kSlowdown = {100s, 220ms};
+constexpr Trouble kSlowTile = {.length = 100s, .culprits_work = 220ms, .fills_tile = true};
 
 // Its ranks work, and then wait for each other.
 struct TroubledJob {
@@ -60,7 +62,8 @@ struct TroubledJob {
     const bool is_troubled = began_at && world.now() < *began_at + trouble.length;
     for (Process& process : job.application.processes()) {
       if (!process.runs()) return;
-      const bool is_culprit = is_troubled && process.rank == kCulprit;
+      const bool is_culprit = is_troubled && (trouble.fills_tile ? process.rank / 4 == kCulprit / 4
+                                                                 : process.rank == kCulprit);
       if (trouble.marks_steps) process.end_step();
       process.enter(is_culprit ? trouble.region : kIce);
       world.after(is_culprit ? trouble.culprits_work : kWork, [&process] {
@@ -97,7 +100,7 @@ struct TroubledJob {
     for (const auto& [time, line] : job.head.said) {
       const std::string word = line.substr(0, line.find(' '));
       if (word != "hang" && word != "slowdown" && word != "recovered") continue;
-      EXPECT_THAT(line, HasSubstr("rank 5 on host2"));
+      EXPECT_THAT(line, HasSubstr(trouble.fills_tile ? "ranks 4-7" : "rank 5 on host2"));
       if (words.empty()) delay = time - *began_at;
       words.push_back(word);
     }
@@ -105,7 +108,7 @@ struct TroubledJob {
         format::open_memory_log(std::make_shared<std::string>(job.longest_log())));
     std::vector<std::string> kept;
     for (const format::Alert& alert : trace.alerts()) {
-      EXPECT_EQ(alert.region(), "ice");
+      EXPECT_EQ(alert.region(), trouble.fills_tile ? "" : "ice");
       kept.emplace_back(query::kind_name(alert));
       if (!format::is_open(alert)) kept.emplace_back("recovered");
     }
@@ -209,12 +212,13 @@ TEST_P(JobAlerts, OfAHangAreNotRepeatedWhenTheRunsClockJumps) {
 
 // A new leaf has never seen the rank at its old pace.
 TEST_P(JobAlerts, OfASlowdownEndOnlyWhenItDoesThoughAllAggregatorsRestart) {
-  for (uint64_t seed = 0; seed <= kFaults; ++seed) {
+  for (uint64_t seed = 0; seed < 2 * (kFaults + 1); ++seed) {
     SCOPED_TRACE(seed);
-    TroubledJob run(seed, GetParam(), kSlowdown);
+    TroubledJob run(seed, GetParam(), seed <= kFaults ? kSlowdown : kSlowTile);
     run.world.run_until(kTroubleAt + 60s);
-    seed < kFaults ? fail(run, seed)
-                   : run.to_each<tree::Aggregator>([](Machine& one) { one.crash(1s); });
+    const uint64_t fault = seed % (kFaults + 1);
+    fault < kFaults ? fail(run, fault)
+                    : run.to_each<tree::Aggregator>([](Machine& one) { one.crash(1s); });
     run.world.run_until(kTroubleAt + kSlowdown.length);
     for (const auto& [time, line] : run.job.head.said) EXPECT_FALSE(line.starts_with("recovered"));
     EXPECT_THAT(run.finish(), ElementsAre("slowdown", "recovered"));

@@ -316,6 +316,22 @@ TEST_P(Alerts, NameAHostWhoseRanksLieInTwoTilesOnce) {
   EXPECT_EQ(told(), "slowdown 60-65 n10 solve open");
 }
 
+TEST_P(Alerts, NameARackThatFillsWholeTilesUntilItRecovers) {
+  start({.ranks = 256, .settings = {.tile_ranks = 64}});
+  std::vector<float> set_up(256, 60);
+  std::fill_n(set_up.begin(), 64, 30);
+  job_->meet(Place::kSetUp, Place::kBarrier, set_up);
+  step_for(60s);
+  const net::Time begin = job_->now();
+  std::fill_n(&solve_[64], 128, 0.35F);
+  step_for(5min);
+  ASSERT_EQ(told(), "slowdown 64-191   open");
+  EXPECT_LT(raised_at() - begin, 60s);
+  std::fill_n(&solve_[64], 128, 0.3F);
+  step_for(5min);
+  EXPECT_EQ(told(), "slowdown 64-191   over");
+}
+
 TEST_P(Alerts, DoNotBlameAHostForOneOfItsRanks) {
   start({.ranks = 64});
   step_for(60s);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/record.h"
+#include "tree/alerts/slow_tiles.h"
 #include "tree/alerts/symptoms.h"
 #include "tree/timing.h"
 
@@ -33,6 +34,9 @@ bool still_stays(const Alert& hang, const wire::Symptoms& symptoms, int64_t unix
 
 }  // namespace
 
+Lookout::Lookout(net::Time patience)
+    : hangs_(patience), slow_tiles_(std::make_shared<SlowTiles>()) {}
+
 void Lookout::review(const wire::Progress& progress, bool by_clock, net::Time now,
                      int64_t unix_ms) {
   by_clock |= progress.recorded() == 0;  // The program may well have no steps.
@@ -54,14 +58,17 @@ void Lookout::review(const wire::Progress& progress, bool by_clock, net::Time no
   }
   hang_lasted_ = hangs ? std::max(hang_lasted_, verdict.lasted) : 0s;
   if (hangs) return;
-  if (!verdict.hang) return review_slowdowns(progress, now, unix_ms);
+  if (!verdict.hang) return review_slowdowns(progress, by_clock, now, unix_ms);
   if (!by_clock) verdict.hang->set_step(std::min(progress.complete(), progress.recorded()));
   raise(*std::move(verdict.hang), verdict.lasted, unix_ms);
 }
 
-void Lookout::review_slowdowns(const wire::Progress& progress, net::Time now, int64_t unix_ms) {
+void Lookout::review_slowdowns(const wire::Progress& progress, bool by_clock, net::Time now,
+                               int64_t unix_ms) {
   if (progress.active() == 0) return;
-  const wire::Symptoms& symptoms = progress.symptoms();
+  wire::Symptoms symptoms = slow_tiles_->review(progress.symptoms(), alerts_, by_clock, now);
+  symptoms.mutable_slowdowns()->MergeFrom(progress.symptoms().slowdowns());
+  symptoms.mutable_recovered()->MergeFrom(progress.symptoms().recovered());
   const auto earlier = std::exchange(recovered_since_, {});
   for (const uint32_t leader : symptoms.recovered())
     recovered_since_[leader] = earlier.contains(leader) ? earlier.at(leader) : now;

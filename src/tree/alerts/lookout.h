@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "format/alerts.h"
@@ -11,9 +12,11 @@
 
 namespace laggard::tree {
 
+class SlowTiles;
+
 class Lookout {
  public:
-  explicit Lookout(net::Time patience) : hangs_(patience) {}
+  explicit Lookout(net::Time patience);
 
   // With each word of progress at the root. The run's clock shows `unix_ms`.
   void review(const wire::Progress& progress, bool by_clock, net::Time now, int64_t unix_ms);
@@ -34,12 +37,14 @@ class Lookout {
   Habits& habits() { return hangs_.habits(); }
 
  private:
-  void review_slowdowns(const wire::Progress& progress, net::Time now, int64_t unix_ms);
+  void review_slowdowns(const wire::Progress& progress, bool by_clock, net::Time now,
+                        int64_t unix_ms);
   void raise(format::Alert alert, net::Time lasted, int64_t unix_ms);
   void end(format::Alert& alert, int64_t unix_ms);
   void forget_old_alerts();
 
   HangJudge hangs_;
+  std::shared_ptr<SlowTiles> slow_tiles_;
   format::Alerts alerts_;
   std::map<uint32_t, net::Time> recovered_since_;  // By the leader of each open slowdown.
   net::Time hang_lasted_{};  // The longest standstill seen here during the open hang.

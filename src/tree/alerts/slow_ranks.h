@@ -1,7 +1,7 @@
 // Finds the ranks of a tile that have turned slow and stay so. A rank's *level* is its work over
 // the mean of the tile's, which means the same in steps and in ticks, and is blind to a mesh that
 // grows for all. A level must rise by much more than any other does, or has done of late. It serves
-// for whole hosts too, each in the place of a rank. One thread.
+// for whole hosts and tiles too, each in the place of a rank. One thread.
 #pragma once
 
 #include <array>
@@ -11,10 +11,13 @@
 #include <vector>
 
 #include "net/node.h"
+#include "tree/timing.h"
 
 namespace laggard::tree {
 
-// A few seconds of a tile's rows.
+inline constexpr net::Time kSpan = 2 * kBeat;
+
+// So many seconds of a tile's rows, or more.
 struct Span {
   uint64_t first_step = 0;
   net::Time begin{};  // By the sum of the lengths of all rows so far.

@@ -97,6 +97,7 @@ void join_symptoms(wire::Symptoms& into, const wire::Symptoms& other) {
   for (const wire::Stay& stay : other.stays()) add_stay(into, stay);
   shorten_stays(into);
   for (const wire::Slowdown& slowdown : other.slowdowns()) add_slowdown(into, slowdown);
+  into.mutable_tiles()->MergeFrom(other.tiles());
   into.mutable_recovered()->MergeFrom(other.recovered());
   into.set_usual_step_seconds(std::max(into.usual_step_seconds(), other.usual_step_seconds()));
   if (std::ranges::equal(into.places(), other.places()) &&

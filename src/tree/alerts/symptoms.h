@@ -1,5 +1,5 @@
-// How a parent joins its children's symptoms. What comes out is no larger for more ranks, so
-// neither is the root's work. Pure functions.
+// How a parent joins its children's symptoms. But for a few bytes from each tile, what comes out is
+// no larger for more ranks, and so neither is the root's work. Pure functions.
 #pragma once
 
 #include <string_view>

@@ -10,7 +10,6 @@
 namespace laggard::tree {
 namespace {
 
-constexpr net::Time kSpan = 2 * kBeat;
 // The habits of so many ranks stand for those of the tile.
 constexpr uint32_t kSampledRanks = 16;
 // A value takes a nanosecond or two to add up, so this keeps to a thousandth of a core.
@@ -25,6 +24,8 @@ constexpr float kLeastTypicalLevel = 0.01F;
 constexpr float kMostUndecided = 0.03F;
 // The main loop, a checkpoint, and one more.
 constexpr size_t kMostPhases = 3;
+// The root may look only once in a rest, so it gets the median of a few spans.
+constexpr size_t kSpansForTheRoot = 3;
 // A finding is repeated for so long, so that it outlasts a rest or a failover.
 constexpr net::Time kRepeated = 3 * kLongBeat;
 
@@ -55,6 +56,7 @@ void TileWatch::read(const TileBuffer& tile, net::Time roll_call_at) {
     if (!keeps_ticks) {
       latest_steps_.clear();
       stays_.forget_waiting();
+      for (Phase& phase : phases_) phase.typical_work.clear();
       start_span();
     }
     schedule_ = schedule;
@@ -168,7 +170,8 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
   }
   if (whole.empty()) return;
   const float mean = sum_of(whole, std::identity{}) / static_cast<float>(whole.size());
-  if (quantile(whole, 0.5) <= kLeastTypicalLevel * mean) return;
+  const float typical = quantile(whole, 0.5);
+  if (typical <= kLeastTypicalLevel * mean) return;
   for (float& part : parts) part /= mean;
   for (float& level : work) level /= mean;
   if (ticks_read_ == 0s) span_.mean_work = mean / static_cast<float>(steps_read_);
@@ -179,6 +182,11 @@ void TileWatch::close_span(std::span<const HeardProcess> processes) {
   Phase& phase = phase_of(parts, processes);
   // In ticks, its first span also holds the end of what came before.
   if (std::exchange(phase.is_new, false) && ticks_read_ > 0s) return;
+  ++spans_judged_;
+  phase.typical_work.push_back(
+      typical / static_cast<float>(ticks_read_ > 0s ? ticks_read_.count() : steps_read_));
+  if (phase.typical_work.size() > kSpansForTheRoot)
+    phase.typical_work.erase(phase.typical_work.begin());
   if (std::exchange(phase.is_recovering, false)) {
     phase.slow_ranks.forget_slowdown();
     phase.slow_hosts.forget_slowdown();
@@ -227,7 +235,9 @@ TileWatch::Phase& TileWatch::phase_of(std::span<const float> parts,
   const auto closest = std::ranges::max_element(phases_, {}, common);
   if (closest == phases_.end() || (!mix.empty() && common(*closest) < 0.5)) {
     if (phases_.size() == kMostPhases) phases_.pop_back();
-    return phases_.emplace_front(Phase{std::move(mix), SlowRanks(tiles_), SlowRanks(tiles_)});
+    const auto most = std::ranges::max_element(mix, {}, &Mix::value_type::second);
+    const uint32_t key = most == mix.end() ? 0 : most->first;
+    return phases_.emplace_front(Phase{key, std::move(mix), SlowRanks(tiles_), SlowRanks(tiles_)});
   }
   for (auto& [key, share] : closest->mix) share *= 1 - kDrift;
   for (const auto& [key, share] : mix) closest->mix[key] += kDrift * share;
@@ -253,6 +263,17 @@ void TileWatch::note(const SlowRanks::Finding& finding, std::span<const HeardPro
   found_ = {std::move(slowdown), finding.places, finding.begin, elapsed_};
 }
 
+wire::TileWork TileWatch::work() const {
+  wire::TileWork tile;
+  tile.set_first_rank(ranks_.first);
+  tile.set_ranks(ranks_.count);
+  tile.set_spans(spans_judged_);
+  if (phases_.empty()) return tile;
+  tile.set_work(quantile(phases_.front().typical_work, 0.5));
+  tile.set_phase(phases_.front().key);
+  return tile;
+}
+
 wire::Symptoms TileWatch::symptoms(std::span<const HeardProcess> processes,
                                    const format::Alerts& alerts, net::Time now,
                                    net::Time roll_call_at) {
@@ -264,11 +285,14 @@ wire::Symptoms TileWatch::symptoms(std::span<const HeardProcess> processes,
   }
   set_passes(symptoms, passes_);
   symptoms.set_usual_step_seconds(usual_step() / 1s);
+  if (tiles_ > 1) *symptoms.add_tiles() = work();
 
   bool has_ended_one = false;
   const auto is_over = [&](uint32_t leader, std::span<const uint32_t> places, float level) {
+    // Only the root can see that a whole tile has recovered.
     const bool ends = processes[leader - ranks_.first].has_known_end() ||
-                      (!phases_.empty() && phases_.front().slow_ranks.has_recovered(places, level));
+                      (!phases_.empty() && places.size() < ranks_.count &&
+                       phases_.front().slow_ranks.has_recovered(places, level));
     has_ended_one |= ends;
     return ends;
   };

@@ -37,9 +37,11 @@ class TileWatch {
   // Spans in which the ranks work in the same regions. A set-up's or a checkpoint's imbalance is
   // its own, and must not be held against that of the main loop.
   struct Phase {
+    uint32_t key = 0;
     Mix mix;
     SlowRanks slow_ranks;
     SlowRanks slow_hosts;
+    std::vector<float> typical_work{};  // In its latest spans.
     bool is_new = true;
     bool is_recovering = false;  // A slowdown has ended since its last span.
   };
@@ -48,6 +50,7 @@ class TileWatch {
   void close_span(std::span<const HeardProcess> processes);
   Phase& phase_of(std::span<const float> parts, std::span<const HeardProcess> processes);
   void note(const SlowRanks::Finding& finding, std::span<const HeardProcess> processes);
+  wire::TileWork work() const;
   void start_span();
   net::Time usual_step() const;
 
@@ -69,6 +72,7 @@ class TileWatch {
   std::vector<uint32_t> rows_read_;  // By rank.
   std::vector<int64_t> sums_;        // For each place in the ranks' tables, a value for each rank.
 
+  uint64_t spans_judged_ = 0;
   HostMeans hosts_;
   std::list<Phase> phases_;  // The latest first.
   struct Found {
