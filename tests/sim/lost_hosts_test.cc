@@ -121,6 +121,24 @@ INSTANTIATE_TEST_SUITE_P(Job, LostHosts,
                          testing::Values(Shape{1, 4}, Shape{1, 16}, Shape{1, 17}, Shape{2, 2},
                                          Shape{2, 8}, Shape{3, 12}, Shape{5, 5}));
 
+// No row can leave its host until three stores have met, so any host that is lost takes all along.
+TEST(MovedRoles, AStoreWhoseHostNeverAnswersHoldsUpTheStartForOnlySeconds) {
+  for (uint32_t store = 0; store < store::kStores; ++store) {
+    World world(store, false);
+    const Scenario scenario = scenario_for(world.random, 2);
+    spdlog::set_level(spdlog::level::off);
+    Job job(world, scenario, /*spare_hosts=*/1);
+    ASSERT_TRUE(world.run_until(20s, [&] { return job.first_assignment.has_value(); }));
+    const std::string& host = job.first_assignment->stores(static_cast<int>(store)).host();
+    std::ranges::find(job.hosts, host, &JobHost::name)->cut_until = kForGood;
+    const auto has_header = [&] { return !job.longest_log().empty(); };
+    EXPECT_FALSE(world.run_until(world.now() + 2s, has_header)) << store;
+    EXPECT_TRUE(world.run_until(world.now() + 6s, has_header)) << store;
+    const launch::wire::Assignment assignment = *job.assignment();
+    for (const launch::wire::Place& place : assignment.aggregators()) EXPECT_NE(place.host(), host);
+  }
+}
+
 TEST(MovedRoles, AnAgentFindsAggregatorsThatAllMovedWhileItWasCutOff) {
   TimedJob run(1, {5, 2});
   JobHost& absent = run.job.hosts.front();

@@ -44,7 +44,11 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) const {
     net::Time silence{};
     if (!is_store || !launch_.lasting_stores()) silence = prober.silence_of(latest.address());
     if (is_store) silence = std::max(silence, prober.silence_of(latest.supervisor()));
-    if (silence >= vacancy_after(latest.generation())) places.push_back(place);
+    // Only the stores' supervisors are awaited. An aggregator beside such a store goes with it.
+    const bool holds_up_start =
+        !launch_.lasting_stores() && latest.generation() == 0 && !prober.has_seen_a_record() &&
+        prober.silence_of(latest.supervisor()) >= first_vacancy(launch_.hosts());
+    if (holds_up_start || silence >= vacancy_after(latest.generation())) places.push_back(place);
   }
   return places;
 }
