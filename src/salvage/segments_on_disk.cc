@@ -14,6 +14,7 @@
 #include "format/file.h"
 #include "model/error.h"
 #include "salvage/kept_rows.h"
+#include "segment/seal.h"
 #include "segment/spill.h"
 #include "store/segment_names.h"
 
@@ -25,7 +26,10 @@ using segment::Segment;
 
 // The same damage in so many looks is no failed read, and a sound copy has had time to come first.
 constexpr int kLooksAtDamage = 3;
-constexpr uint64_t kMostBytesInMemory = uint64_t{32} << 20;
+constexpr uint64_t kMostBytesInMemory = uint64_t{8} << 20;
+// A supervisor keeps all rows of its host in one file. It is cut as the host's agent would have.
+constexpr uint64_t kBytesOfAPart = uint64_t{2} << 20;
+constexpr uint64_t kLargestWholeFile = 2 * kBytesOfAPart;
 
 std::vector<RankRange> ranks_of(const Segment& segment) {
   std::vector<RankRange> ranks;
@@ -56,19 +60,41 @@ class Search {
     if (!ranks_to_give_.contains(path)) ranks_to_give_[path] = ranks_of(*Segment::of_file(path));
     if (overlap(ranks_to_give_[path], wanted).empty()) return;
     const format::File file(path, O_RDONLY);
-    FoundSegment segment = FoundSegment::of(spill_.hold(file.read(0, file.size())));
-    if (segment.is_damaged) {
+    std::vector<FoundSegment> parts = read_in_parts(file);
+    bool may_be_misread = false;
+    for (const FoundSegment& part : parts) {
+      if (!part.is_damaged) continue;
       warn_once(fmt::format("{} is damaged, so some steps will be gaps", path.string()));
-      if (++looks_at_damage_[segment.name] < kLooksAtDamage) return;
+      may_be_misread |= ++looks_at_damage_[part.name] < kLooksAtDamage;
     }
+    if (may_be_misread) return;
     std::error_code error;
     const fs::file_time_type written_at = fs::last_write_time(path, error);
     if (error) throw Error("{}", error.message());
-    segment.age = fs::file_time_type::clock::now() - written_at;
-    found.push_back(std::move(segment));
+    for (FoundSegment& part : parts) {
+      part.age = fs::file_time_type::clock::now() - written_at;
+      found.push_back(std::move(part));
+    }
     ranks_to_give_[path].clear();
   } catch (const Error& error) {
     warn_once(fmt::format("cannot read {} yet: {}", path.string(), error.what()));
+  }
+
+  // A segment is in memory several times over while it is named, and sent to each store.
+  std::vector<FoundSegment> read_in_parts(const format::File& file) {
+    if (file.size() <= kLargestWholeFile)
+      return {FoundSegment::of(spill_.hold(file.read(0, file.size())))};
+    const Segment whole(std::bind_front(&format::File::read, &file), file.size());
+    const auto& processes = whole.head().processes();
+    if (processes.empty() || whole.check(processes.size() - 1) == Segment::Soundness::kCutShort)
+      throw Error("it is cut short");
+    std::vector<FoundSegment> parts;
+    for (int first = 0, end = 0; first < processes.size(); first = end) {
+      for (uint64_t bytes = 0; end < processes.size() && bytes < kBytesOfAPart; ++end)
+        bytes += processes[end].piece_bytes();
+      parts.push_back(FoundSegment::of(spill_.hold(segment::part_of(whole, first, end - first))));
+    }
+    return parts;
   }
 
   void warn_once(const std::string& text) {

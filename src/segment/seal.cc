@@ -112,6 +112,14 @@ std::string framed(const stored::Head& head, std::string pieces) {
   return pieces;
 }
 
+// `head` lists the processes of `segment` from the place `first` on.
+std::string framed_with_pieces(const stored::Head& head, const Segment& segment, size_t first) {
+  std::string pieces;
+  for (size_t place = first; const stored::Process& process : head.processes())
+    pieces += segment.read_pieces(place++, 0, process.piece_bytes());
+  return framed(head, std::move(pieces));
+}
+
 }  // namespace
 
 void Sealer::add(Ring& ring) {
@@ -160,10 +168,15 @@ std::string Sealer::seal() {
 std::string with_origin(const Segment& segment, const Origin& origin) {
   stored::Head head = segment.head();
   *head.mutable_origin() = origin;
-  std::string pieces;
-  for (size_t place = 0; const stored::Process& process : head.processes())
-    pieces += segment.read_pieces(place++, 0, process.piece_bytes());
-  return framed(head, std::move(pieces));
+  return framed_with_pieces(head, segment, 0);
+}
+
+std::string part_of(const Segment& segment, int first, int count) {
+  stored::Head head = segment.head();
+  auto& processes = *head.mutable_processes();
+  processes.DeleteSubrange(first + count, processes.size() - first - count);
+  processes.DeleteSubrange(0, first);
+  return framed_with_pieces(head, segment, first);
 }
 
 }  // namespace laggard::segment

@@ -33,5 +33,7 @@ class Sealer {
 
 // A copy that says that it is from there.
 std::string with_origin(const Segment& segment, const Origin& origin);
+// A segment of only `count` of its processes, from the place `first` on.
+std::string part_of(const Segment& segment, int first, int count);
 
 }  // namespace laggard::segment
