@@ -17,5 +17,9 @@ That alone failed on real processes: a root that is started again at once wins t
 **Still open** Larger runs, where the racks are not known. They had lost about 1% to [an exchange on each beat](lost_host_in_a_rest.md), so a second one would break that promise.
 And the rows still go if no third host has them: the lost host had the heir, or there is no heir.
 
+**Why that breaks no promise** The rows that go were never saved, and their steps are whole windows that are marked as a gap, which is what is promised under failure. It takes two failures within
+3.5 s, after which the holder has sealed its copy. The open script has only one aggregator, so the only other place for a copy is the stores. To sync every row there on each beat would write the raw 450 GB that the tree exists to avoid.
+A second aggregator on a third host mends that case, and `run` starts one by itself.
+
 **Test** `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`, `HostLostWithItsLeaf.TakesOnlyItsLastStepsOfARunOfOneTile` and `ends/host_lost_with_its_leaf_leaves_a_copy`.
 `HostLostWithItsLeaf.IsExpectedToTakeTheBlockOfALargerRun` and `ends/host_lost_with_its_leaf_takes_the_block` show what is open.

@@ -4,6 +4,8 @@
 
 **How it showed** `close --gone` said that the run knows of no such host. `--gone-ranks` has nothing that says how far the host got, so it gives up every step.
 
-**Cause** Such a host leaves no heard segment, and while saving waits no record notes its silence. Only its leaf knew its name and last word.
+**Cause** Such a host left no heard segment, and while saving waits no record notes its silence. Only its leaf knew its name and last word.
 
-**Open.** The root should save a record of no steps once a host has been silent for some seconds. That would also let a boot prove [its end](../lost-hosts.md) after a leaf has moved.
+**Fix** Every holder [seals the last word](../lost-hosts.md#the-last-word), with or without rows.
+
+**Test** `ends/host_lost_with_no_unsaved_row_is_unknown_to_close` and `GoneHost.IsKnownToNewLeavesThoughItLeftNoUnsavedRow`.

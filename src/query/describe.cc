@@ -49,6 +49,7 @@ Json describe_departures(const Trace& trace) {
                   {"step", departure.step},
                   {"how", name_of(departure.how)}};
     if (departure.lost_steps > 0) facts["earliest_step"] = departure.step - departure.lost_steps;
+    if (departure.is_reckoned) facts["reckoned"] = true;
     return facts;
   });
 }

@@ -206,6 +206,7 @@ std::string departure_text(const Trace& trace, const Departure& departure) {
     when = "in the lost " + unit + "s " +
            to_text(StepRange{departure.step - departure.lost_steps, departure.lost_steps});
   }
+  if (departure.is_reckoned) when += " (reckoned from the pace before the host was lost)";
   return fmt::format("{} {} {}", ranks_text(departure.ranks, count_of(departure.ranks)),
                      verb_of(departure.how), when);
 }

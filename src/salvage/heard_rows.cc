@@ -8,7 +8,6 @@
 #include "salvage/heard_segment.h"
 #include "salvage/seal_host.h"
 #include "store/segment_names.h"
-#include "tree/schedule/common_marks.h"
 
 namespace laggard::salvage {
 namespace {
@@ -23,7 +22,15 @@ constexpr net::Time kBetweenSends = 1s;
 // An aggregator that is cut off misses every rank, and must not seal all that it holds at once.
 constexpr size_t kMostBytesUnderWay = size_t{32} << 20;
 
-// By host, the places of those ranks whose rows here may be in no other place that lasts.
+// The run can go on without a lost host only if it knows that host's name and last word. Until a
+// step is settled, the standby's rows carry those.
+bool has_news(const TileBuffer& tile, const HeardProcess& process) {
+  return process.end_of_rows() > std::max(tile.released(), process.sealed_until) ||
+         (tile.released() > 0 && process.state == tree::wire::Rows::RUNNING &&
+          process.agent_spoke_ns > process.sealed_word_ns);
+}
+
+// By host, the places of those ranks whose rows or last word may be in no other place that lasts.
 std::map<std::string, std::vector<uint32_t>> only_here(const TileBuffer& tile,
                                                        const std::vector<RankRange>& missed,
                                                        net::Time now) {
@@ -33,7 +40,7 @@ std::map<std::string, std::vector<uint32_t>> only_here(const TileBuffer& tile,
       const uint32_t place = rank - tile.ranks().first;
       const HeardProcess& process = tile.lives().processes()[place];
       if (process.table && !process.is_in_touch(now) && !process.was_heard_from_segment &&
-          process.end_of_rows() > std::max(tile.released(), process.sealed_until))
+          has_news(tile, process))
         places[*process.host].push_back(place);
     }
   }
@@ -50,7 +57,7 @@ void HeardRows::tend(tree::OwnedNodes& nodes, const std::vector<RankRange>& miss
   for (auto sealed = sealed_.begin(); sealed != sealed_.end();) {
     // The stores see to the segments of a run that has ended, or whose rows may be wanted later.
     const bool stays = plan_.ended() || tree::keeps_rows(plan_.wire());
-    if (!stays && !tree::may_yet_be_saved(sealed->cut, sealed->steps, plan_)) {
+    if (!stays && !is_still_needed(sealed->cut, sealed->steps, sealed->settled_steps, plan_)) {
       drop(*sealed);
       sealed = sealed_.erase(sealed);
       continue;
@@ -61,7 +68,7 @@ void HeardRows::tend(tree::OwnedNodes& nodes, const std::vector<RankRange>& miss
     }
     ++sealed;
   }
-  has_more_to_seal_ = !missed.empty() && !plan_.ended() &&
+  has_more_to_seal_ = !missed.empty() && !plan_.ended() && plan_.released() != tree::kNever &&
                       std::ranges::any_of(nodes.held_rows(), [&](TileBuffer* tile) {
                         return seal_some(*tile, missed);
                       });
@@ -85,6 +92,7 @@ bool HeardRows::seal_some(TileBuffer& tile, const std::vector<RankRange>& missed
                      .tile = plan_.tiling().tile_of(tile.ranks().first),
                      .cut = tile.lives().schedule(),
                      .steps = tile.held_steps(),
+                     .settled_steps = plan_.released(),
                      .sealed_at = io_.now()};
   const auto made = std::make_shared<std::list<Sealed>>();
   auto work = [=, copy = tile, ranks = plan_.tiling().ranks] {
@@ -92,7 +100,8 @@ bool HeardRows::seal_some(TileBuffer& tile, const std::vector<RankRange>& missed
       segment::Origin of_host = origin;
       of_host.set_host(host);
       Sealed sealed = blank;
-      sealed.bytes = std::make_shared<std::string>(seal_heard_rows(copy, places, of_host, ranks));
+      sealed.bytes = std::make_shared<std::string>(
+          seal_heard_rows(copy, places, of_host, ranks, blank.settled_steps));
       const uint32_t first = copy.ranks().first;
       sealed.name =
           store::SegmentName::of(first + places.front(), first + places.back(), *sealed.bytes)

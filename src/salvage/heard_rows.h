@@ -1,6 +1,7 @@
 // Once a host is lost, the rows that it had sent are in aggregators alone, and perhaps not in the
 // one that has their tile now. So whichever holds unsaved rows of ranks that the root misses seals
 // them as a heard segment, and puts that on the stores, where the tile's owner and `close` look.
+// It does so even if all their rows are saved, since only it knows their host's last word.
 // One thread.
 #pragma once
 
@@ -40,6 +41,7 @@ class HeardRows {
     uint32_t tile = 0;
     Schedule cut{};
     StepRange steps{};
+    uint64_t settled_steps = 0;
     net::Time sealed_at{};
     net::Time sent_at = net::kAtOnce;
     store::SegmentHolders stores{};

@@ -135,6 +135,7 @@ void describe(const stored::Process& process, wire::Rows::Batch& batch) {
   if (process.life().has_region()) batch.set_open_region(process.life().region());
   batch.set_clock_error_ms(process.clock_error_ms());
   batch.set_table(process.table());
+  *batch.mutable_last_word() = process.last_word();
   wire::Observation& seen = *batch.mutable_observation();
   seen.set_group(process.life().group());
   seen.set_executable(process.executable());
@@ -166,17 +167,19 @@ bool goes_on_by_other_schedule(const Schedule& cut, StepRange rows, const tree::
 }  // namespace
 
 std::string seal_heard_rows(const TileBuffer& tile, std::span<const uint32_t> places,
-                            const segment::Origin& origin, uint32_t ranks) {
+                            const segment::Origin& origin, uint32_t ranks, uint64_t settled_steps) {
   segment::Sealer sealer(origin);
   stored::Heard& heard = *sealer.head().mutable_heard();
   heard.set_cut(tree::to_wire(tile.lives().schedule()).SerializeAsString());
   heard.set_first_step(tile.released());
+  heard.set_settled_steps(settled_steps);
   for (const uint32_t place : places) {
     LooseRing ring = ring_of(tile, place, ranks);
     sealer.add(ring);
     const HeardProcess& process = tile.lives().processes()[place];
     stored::Process& sealed = *sealer.head().mutable_processes()->rbegin();
     sealed.set_recorded(process.recorded);
+    *sealed.mutable_last_word() = process.last_word();
     if (!process.end || process.owes_rows()) continue;
     sealed.mutable_life()->set_state(process.state);
     *sealed.mutable_life()->mutable_end() = *process.end;
@@ -196,6 +199,13 @@ StepRange steps_in(const stored::Head& head) {
   uint64_t end = first;
   for (const stored::Process& process : head.processes()) end = std::max(end, process.own_steps());
   return {first, end - first};
+}
+
+// Whichever record settles the next step has a census, and so notes the last word in the ledger.
+bool is_still_needed(const Schedule& cut, StepRange rows, uint64_t settled_steps,
+                     const tree::Plan& plan) {
+  return tree::may_yet_be_saved(cut, rows, plan) ||
+         (!plan.ended() && plan.released() <= settled_steps);
 }
 
 void give_heard_rows(const segment::Segment::Shared& segment, const tree::Plan& plan,

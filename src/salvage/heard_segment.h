@@ -12,9 +12,14 @@
 
 namespace laggard::salvage {
 
-// `places` are in the tile, and rising. `ranks` is the size of the launch.
+// `places` are in the tile, and rising. `ranks` is the size of the launch, and `settled_steps` the
+// run's by the plan's schedule.
 std::string seal_heard_rows(const tree::TileBuffer& tile, std::span<const uint32_t> places,
-                            const segment::Origin& origin, uint32_t ranks);
+                            const segment::Origin& origin, uint32_t ranks, uint64_t settled_steps);
+
+// Whether such a segment's rows may yet be saved, or the log may lack its host's last word.
+bool is_still_needed(const Schedule& cut, StepRange rows, uint64_t settled_steps,
+                     const tree::Plan& plan);
 
 // Gives the tile's leaf the rows and ends that it lacks, if that leaf is among `nodes`. If the
 // plan's schedule cannot use the next rows, it offers one that can.

@@ -68,8 +68,8 @@ class Leaf final : public net::Io, public tree::Outbox {
   segment::Segment::Shared seal() {
     segment::Origin origin;
     origin.set_host("n1");
-    return segment::Segment::of_bytes(
-        std::make_shared<const std::string>(seal_heard_rows(tile(), std::array{1U}, origin, 2)));
+    return segment::Segment::of_bytes(std::make_shared<const std::string>(
+        seal_heard_rows(tile(), std::array{1U}, origin, 2, /*settled_steps=*/0)));
   }
   void take(const segment::Segment::Shared& segment) { give_heard_rows(segment, plan_, nodes_); }
 

@@ -11,7 +11,6 @@
 #include "salvage/heard_segment.h"
 #include "salvage/own_copies.h"
 #include "salvage/sealed_rows.h"
-#include "tree/schedule/common_marks.h"
 
 namespace laggard::salvage {
 namespace {
@@ -27,7 +26,7 @@ constexpr size_t kMostUnderWay = 4;
 constexpr uint64_t kMostBytesUnderWay = uint64_t{8} << 20;
 // A lost host leaves two minutes of every other rank's rows sealed, which is 10 GB for the 8,192
 // ranks of one aggregator. So segments beyond this many bytes wait in a temporary file.
-constexpr uint64_t kMostBytesInMemory = uint64_t{64} << 20;
+constexpr uint64_t kMostBytesInMemory = uint64_t{32} << 20;
 // A store that has refused a segment is offered no other for so long.
 constexpr net::Time kPauseAfterRefusal = 10s;
 // A job's own ranks have so long to be heard, before rows that may be another's take their places.
@@ -426,7 +425,7 @@ bool KeepingAggregator::serve_heard(const std::string& name, const Kept& kept) {
   const segment::stored::Head& head = kept.segment->head();
   if (plan().ended()) return false;
   if (may_be_of_earlier_attempt(name, head)) return true;
-  if (!tree::may_yet_be_saved(cut_of(head), steps_in(head), plan()) &&
+  if (!is_still_needed(cut_of(head), steps_in(head), head.heard().settled_steps(), plan()) &&
       !tree::keeps_rows(plan().wire())) {
     drop(name);
     return false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "model/invariant.h"
+#include "query/whereabouts.h"
 #include "sim/named_run.h"
 
 namespace laggard::sim {
@@ -62,6 +63,42 @@ TEST(GoneHost, CostsAllThatItMayHaveRecordedWhileItWasCutOff) {
   const TraceCounts counts = check_trace(run.deployment.finish_run(), run.scenario,
                                          run.deployment.application, {.ended_at = kLostAt + 30s});
   EXPECT_LE(counts.gap_steps, 34 * kStepsASecond);
+}
+
+// Its ranks are in a long step, and all before it are saved. So no record follows its last word.
+TEST(GoneHost, IsKnownToNewLeavesThoughItLeftNoUnsavedRow) {
+  Scenario scenario = plain_scenario(6, 3);
+  scenario.steps = kSteps;
+  scenario.settings.block_steps = 1;
+  scenario.adapt = [](Program& program) {
+    program.stays[1] = {Stay::End::kLost, kLostAt, /*boots_after=*/30s};
+  };
+  NamedRun run(8, scenario);
+  run.world.run_until(kLostAt + 10s);
+  const uint64_t saved = run.trace().steps();
+  restart_aggregators(run);
+  const TraceCounts counts = run.finish();
+  EXPECT_EQ(run.trace().windows()[saved].gap->cause, format::Gap::HOST_LOST);
+  EXPECT_LE(counts.gap_steps, 34 * kStepsASecond);
+}
+
+// Nothing can count the steps of a host that is not heard, but its time is known.
+TEST(GoneHost, DepartsAtAStepThatIsMarkedAsReckonedButAtATickThatIsNot) {
+  const Stay stay{Stay::End::kLost, kLostAt, /*boots_after=*/5s};
+  NamedRun in_steps(9, losing_a_host(stay));
+  in_steps.finish();
+  const query::Trace trace = in_steps.trace();
+  EXPECT_TRUE(trace.departures().front().is_reckoned);
+  EXPECT_THAT(query::departure_text(trace, trace.departures().front()),
+              testing::HasSubstr("reckoned"));
+  EXPECT_EQ(std::ranges::count(trace.departures(), true, &Departure::is_reckoned), 1);
+
+  NamedRun in_ticks(
+      9, scenario_in_ticks(6, 3, 1min, [&](Program& program) { program.stays[1] = stay; }));
+  in_ticks.finish();
+  const query::Trace ticks = in_ticks.trace();
+  EXPECT_EQ(ticks.departures().front().how, ProcessState::kEnded);
+  EXPECT_FALSE(ticks.departures().front().is_reckoned);
 }
 
 TEST(GoneHost, IsNotProvenByANamesakeThatWasUpWhileItSpoke) {

@@ -65,6 +65,27 @@ Time Evidence::end_of_loss(const Host& host) const {
          3 * scenario.step_time;
 }
 
+bool Evidence::was_in_reach(const Host& host, uint64_t own_step) const {
+  const auto first_end_of = [&](uint64_t step, bool on_host) {
+    Time first = Time::max();
+    for (const Process& process : processes()) {
+      if ((&host_of(process) == &host) == on_host && step < process.steps.size())
+        first = std::min(first, process.clock.time_at(process.steps[step].end_ns));
+    }
+    return first;
+  };
+  uint64_t recorded = 0;
+  for (const uint32_t rank : host.ranks)
+    recorded = std::max(recorded, processes()[rank].steps.size());
+  if (own_step < recorded) return true;
+  const Time others_end = first_end_of(own_step, false);
+  if (others_end == Time::max() || recorded == 0) return others_end <= end_of_loss(host);
+  const Time own_last = first_end_of(recorded - 1, true);
+  const Time others_last = first_end_of(recorded - 1, false);
+  const auto pace = std::min(own_last / 1.0s / (others_last / 1.0s), 1.0L);
+  return (own_last + pace * (others_end - others_last)) / 1.0s <= end_of_loss(host) / 1.0s;
+}
+
 bool names(const query::Gap& gap, uint32_t rank) {
   return std::ranges::any_of(gap.missing, [&](RankRange range) { return range.contains(rank); });
 }

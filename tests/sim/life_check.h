@@ -36,6 +36,9 @@ struct Evidence {
   bool is_written_off(const Process& process) const;
   // A lost host may cost no step that the others began after this. Without a proof it is never.
   Time end_of_loss(const Host& host) const;
+  // Whether its ranks would have ended that step of the program by then, had they gone on from
+  // their last at the pace of the quickest other rank, or as much faster as they had been.
+  bool was_in_reach(const Host& host, uint64_t own_step) const;
 };
 
 class LifeCheck {

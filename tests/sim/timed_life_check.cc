@@ -66,6 +66,10 @@ class TimedLifeCheck final : public LifeCheck {
     follows_death_in_ticks_ = is_of_deaths && follows_tick_;
     follows_tick_ = false;
     follows_lost_host_ |= window.gap->cause == Cause::HOST_LOST;
+    follows_hang_ = window.gap->cause == Cause::MISSING &&
+                    std::ranges::any_of(processes_, [&](const Process& process) {
+                      return process.state == State::kHung && names(*window.gap, process.rank);
+                    });
     end_stretch();
     follows_gap_ = has_gap_ = true;
   }
@@ -209,8 +213,9 @@ class TimedLifeCheck final : public LifeCheck {
               window.steps.first);
     }
     for (const Host& host : evidence_.application.hosts()) {
-      require(!follows_lost_host_ || !has_true_times ||
-                  begin - 2 * Time(times.wall_ns) <= evidence_.end_of_loss(host),
+      require(!follows_lost_host_ || follows_hang_ || !has_true_times ||
+                  begin - 2 * Time(times.wall_ns) <= evidence_.end_of_loss(host) ||
+                  (!by_clock && times.label >= 2 && evidence_.was_in_reach(host, times.label - 2)),
               "the gap before step {} lasts until {} ms, long after its host was proven gone",
               window.steps.first, begin / 1ms);
     }
@@ -285,7 +290,7 @@ class TimedLifeCheck final : public LifeCheck {
   // A step of the program says exactly where each life goes on.
   void find_places(size_t own_step) {
     const bool follows_ticks = stretch_.has_value();
-    end_stretch();
+    end_stretch(own_step);
     follows_gap_ = false;
     for (const Process& process : processes_) {
       // One that was ahead of the others, and whose death is in the windows before the gap.
@@ -321,15 +326,19 @@ class TimedLifeCheck final : public LifeCheck {
       stretch_->spent[rank] += Time(spent_in(values_[rank]));
   }
 
-  void end_stretch() {
+  // The window that leads back to `own_step` ends for each rank when it begins that step.
+  void end_stretch(size_t own_step = 0) {
     const std::optional<Stretch> stretch = std::exchange(stretch_, std::nullopt);
     if (!stretch || evidence_.faults.reset_run_clock) return;
     const auto [start, end] = life_of_run();
     for (const Process& process : processes_) {
       if (written_off_.contains(process.rank)) continue;
       const auto [began, ended] = life_of(process);
-      const Time lived = std::max(
-          std::min(ended, start + stretch->end) - std::max(began, start + stretch->begin), Time{});
+      const Time until = own_step == 0 ? std::min(ended, start + stretch->end)
+                         : own_step > process.steps.size()
+                             ? ended
+                             : process.clock.time_at(process.steps[own_step - 1].end_ns);
+      const Time lived = std::max(until - std::max(began, start + stretch->begin), Time{});
       const Time spent = stretch->spent[process.rank];
       // Whatever the trace's clock, a rank that lived throughout the run spent all of the time.
       const bool is_known =
@@ -337,8 +346,7 @@ class TimedLifeCheck final : public LifeCheck {
       // As in move_on(), nobody may have seen the very moment of a death.
       const Time last_sign = last_sign_of(process);
       const Time unseen = process.state == State::kDied
-                              ? std::clamp<Time>(std::min(ended, start + stretch->end) - last_sign,
-                                                 0s, kUnseenDeath)
+                              ? std::clamp<Time>(until - last_sign, 0s, kUnseenDeath)
                               : Time{};
       const Time slack = 2 * kTimesAgreeWithin + longest_tick_;
       require(!is_known || (spent <= lived + slack && spent >= lived - unseen - slack),
@@ -530,6 +538,7 @@ class TimedLifeCheck final : public LifeCheck {
   bool follows_tick_ = false;
   bool follows_death_in_ticks_ = false;
   std::set<uint32_t> written_off_;  // The ranks of lost hosts that the windows have left behind.
+  bool follows_hang_ = false;       // The last gap is of a rank that hangs.
   bool follows_lost_host_ = false;
   bool follows_gap_ = false;
   bool has_gap_ = false;

@@ -47,6 +47,11 @@ void add_length(wire::Census::Step& step, int64_t wall_ns) {
   step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
 }
 
+void add_age(wire::Census::Step& step, int64_t age_ns) {
+  if (age_ns > 0 && (step.least_age_ns() == 0 || age_ns < step.least_age_ns()))
+    step.set_least_age_ns(age_ns);
+}
+
 void add_start(wire::Census& census, int64_t ns) {
   if (!census.has_first_start_ns() || ns < census.first_start_ns()) census.set_first_start_ns(ns);
 }
@@ -58,6 +63,7 @@ void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
   into.set_end_ns(std::max(into.end_ns(), higher.end_ns()));
   into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
+  add_age(into, higher.least_age_ns());
   into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
   add_length(into, higher.shortest_ns());
   add_length(into, higher.longest_ns());
@@ -119,6 +125,9 @@ class RowCount {
       regions_[place] = std::max(regions_[place], regions);
       ++place;
     }
+    const std::span<int64_t> walls(walls_.data(), run.places.count);
+    run.slab.field(Field::kWallNs).copy_to(walls, run.first_row);
+    auto wall = walls.begin();
     for (uint32_t place = first; const int64_t end_ns : read(run, Field::kEndUnixNs)) {
       const HeardProcess& process = tile_.processes[place++];
       const auto since_ns = static_cast<uint64_t>(end_ns) - process.opened_unix_ns;
@@ -127,8 +136,9 @@ class RowCount {
             std::max(step.end_ns(), static_cast<int64_t>(since_ns + *process.opened_ns)));
       step.set_end_unix_ns(std::max(step.end_unix_ns(), end_ns));
       step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_ns)));
+      add_age(step, std::max<int64_t>(static_cast<int64_t>(since_ns - *wall++), 1));
     }
-    for (const int64_t wall_ns : read(run, Field::kWallNs)) add_length(step, wall_ns);
+    for (const int64_t wall_ns : walls) add_length(step, wall_ns);
     for (const int64_t calls : read(run, Field::kUnbalanced)) {
       step.set_unbalanced_calls(step.unbalanced_calls() + calls);
     }
@@ -150,7 +160,7 @@ class RowCount {
   std::vector<int64_t> regions_;
   std::vector<int64_t> last_labels_;
   int64_t highest_label_ = 0;
-  std::array<int64_t, kSlabRows> column_{};
+  std::array<int64_t, kSlabRows> column_{}, walls_{};
 };
 
 void list_starts(const TileView& tile, wire::Census& census) {

@@ -16,7 +16,8 @@ namespace {
 
 using Listed = HeardProcess::Listed;
 using Ranks = std::vector<RankRange>;
-using Departures = std::map<std::pair<uint64_t, ProcessState>, Ranks>;  // By step and way.
+// By step, by way, and by whether that step is only reckoned.
+using Departures = std::map<std::tuple<uint64_t, ProcessState, bool>, Ranks>;
 
 int64_t span(int64_t ns) { return std::clamp<int64_t>(ns, 0, kLongestLifeNs); }
 
@@ -62,7 +63,9 @@ class AheadNotes {
 void write(const Departures& departures, wire::Ends& ends) {
   ends.clear_departures();
   for (const auto& [when, ranks] : departures) {
-    *ends.add_departures() = format::to_message(Departure{merged(ranks), when.first, when.second});
+    const auto [step, how, is_reckoned] = when;
+    *ends.add_departures() = format::to_message(
+        Departure{.ranks = merged(ranks), .step = step, .how = how, .is_reckoned = is_reckoned});
   }
 }
 
@@ -112,7 +115,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
       // The steps since its end may have been given up before anyone heard of that.
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
-      departures[{step, process.how()}].push_back(own);
+      departures[{step, process.how(), false}].push_back(own);
       if (process.end) {
         // The end of a process without ticks has no time of its own.
         const int64_t ns =
@@ -150,7 +153,7 @@ void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
   Departures departures;
   for (const wire::Ends* part : {&std::as_const(into), &higher}) {
     for (const format::Departure& some : part->departures())
-      append(departures[{some.step(), format::way_of_end(some)}],
+      append(departures[{some.step(), format::way_of_end(some), some.is_reckoned()}],
              format::from_runs(some.ranks(), ranks));
   }
   write(departures, into);

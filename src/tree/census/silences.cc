@@ -14,7 +14,7 @@ using Silence = wire::Census::Silence;
 // A group's age is that of the first of its ranks to record its last step.
 bool is_further(const Silence& one, const Silence& other) {
   if (one.age_ns() == 0 || other.age_ns() == 0) return other.age_ns() == 0;
-  return std::pair(one.recorded(), -one.age_ns()) > std::pair(other.recorded(), -other.age_ns());
+  return std::pair(one.own_steps(), -one.age_ns()) > std::pair(other.own_steps(), -other.age_ns());
 }
 
 // Gathers the ranks of each host. Those whose end is known stay apart from the others.
@@ -33,6 +33,7 @@ class Groups {
     format::append_runs(*group->mutable_ranks(), higher.ranks(), ranks_);
     if (is_further(higher, *group)) group->set_age_ns(higher.age_ns());
     group->set_recorded(std::max(group->recorded(), higher.recorded()));
+    group->set_own_steps(std::max(group->own_steps(), higher.own_steps()));
     group->set_complete(std::min(group->complete(), higher.complete()));
     group->set_heard_ns(std::max(group->heard_ns(), higher.heard_ns()));
   }
@@ -62,6 +63,7 @@ void list_silences(const TileView& tile, wire::Census& census) {
     silence.set_recorded(process.recorded);
     silence.set_complete(std::max(process.next_step, process.sealed_steps));
     silence.set_heard_ns(process.agent_spoke_ns);
+    silence.set_own_steps(process.own_steps);
     silence.set_age_ns(process.age_ns);
     groups.add(silence);
   }

@@ -47,7 +47,7 @@ void HeardProcess::recall(const format::Silence& word) {
   if (word.heard_ns() <= agent_spoke_ns) return;
   agent_spoke_ns = word.heard_ns();
   own_steps = std::clamp(word.own_steps(), own_steps, kNever - 1);
-  age_ns = std::clamp(word.age_ns(), age_ns, kLongestLifeNs);
+  age_ns = std::clamp<int64_t>(word.age_ns(), 0, kLongestLifeNs);
 }
 
 format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {

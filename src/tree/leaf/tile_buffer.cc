@@ -97,8 +97,9 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
         widen_credit(std::min(2 * credit_steps_, lead_steps_));
       if (place->step >= released() + credit_steps_) continue;
       ++process->next_step;
-      if (process->next_step == process->recorded)
-        process->age_ns = std::max(process->age_ns, age_at_row(*slab, row, *process));
+      if (process->next_step == process->recorded && !lives_.schedule().by_clock()) {
+        if (const int64_t age_ns = age_at_row(*slab, row, *process)) process->age_ns = age_ns;
+      }
       // The roll has spoken for it, and the block must not depend on whether this came.
       if (process->listed != HeardProcess::Listed::kNot && place->step >= process->recorded)
         continue;

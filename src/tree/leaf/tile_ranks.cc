@@ -57,6 +57,16 @@ uint64_t own_steps_in(const wire::Rows& rows, const wire::Rows::Batch& batch,
                                    : std::min(rows.pace().most().steps(), kNever - 1);
 }
 
+// The last step's row says more exactly how old the process was, if that comes and has values.
+void note_own_steps(uint64_t own_steps, const wire::Rows::Batch& batch, HeardProcess& process) {
+  if (own_steps <= process.own_steps) return;
+  process.own_steps = own_steps;
+  const auto opened_ns = batch.has_opened_ns() ? batch.opened_ns() : process.opened_ns;
+  const auto age_ns = static_cast<uint64_t>(process.agent_spoke_ns) - opened_ns.value_or(0);
+  if (opened_ns && age_ns <= kLongestLifeNs && !process.was_heard_from_segment)
+    process.age_ns = static_cast<int64_t>(age_ns);
+}
+
 bool has_long_tail(const HeardProcess& process) {
   double ns = 0;
   for (size_t place = 0; const int64_t part_ns : process.end->tail_ns()) {
@@ -116,8 +126,8 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
       process->sealed_steps = std::max(process->sealed_steps, batch.recorded());
     } else {
       process->agent_spoke_ns = std::max(process->agent_spoke_ns, rows.pace().sent_ns());
-      process->own_steps = std::max(process->own_steps, own_steps_in(rows, batch, schedule_));
     }
+    note_own_steps(own_steps_in(rows, batch, schedule_), batch, *process);
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);

@@ -229,7 +229,8 @@ void Root::advance() {
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
       !log_has_lost_steps())
     update_schedule();
-  if (!appending_ && !job_ && !plan_.ended() && !retry_at_) start_next();
+  // A task goes out with the aggregator's plan, and would be dropped if that is not this one yet.
+  if (is_idle() && (!header_ || known_.has_same_owners(plan_))) start_next();
   plan_.set_block_steps(clock_.full_block_steps());
   update_rest(just_settled);
 }
@@ -724,7 +725,11 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   }
   wire::Status status;
   for (const wire::Gone& gone : ask.gone()) {
-    lost_hosts_.hear({gone, known_.clock().ns_at(io_.now())}, clock_);
+    if (known_.clock().is_started(io_.now())) {
+      lost_hosts_.hear({gone, known_.clock().ns_at(io_.now())}, clock_);
+    } else if (!gone.has_rebooted()) {  // Only the run's clock can date it.
+      note_need_of_clock();
+    }
     lost_hosts_.confirm(gone, status);
   }
   *status.mutable_progress() = clock_.progress();

@@ -41,21 +41,19 @@ Ranks departing_ranks(const wire::Census& census, uint32_t ranks) {
 
 // A leaf that has moved knows less than the ledger, and one that has heard the host again knows
 // more. A host that speaks after its supposed end is not gone.
-format::Silence updated(format::Silence note, const Found& found, const Schedule& schedule,
-                        uint64_t first_step) {
+format::Silence updated(format::Silence note, const Found& found) {
   if (note.has_doubt_ns() && found.heard_ns() > note.until_ns()) note.Clear();
   if (!found.host().empty()) note.set_host(found.host());
-  // A copy of its rows counts the steps that were given up as recorded.
-  if (found.heard_ns() <= note.heard_ns() && note.heard_ns() != 0 && found.recorded() <= first_step)
-    return note;
-  if (!note.has_doubt_ns()) note.set_age_ns(std::max(note.age_ns(), found.age_ns()));
   note.set_heard_ns(std::max(note.heard_ns(), found.heard_ns()));
-  note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(found.recorded()).own_steps));
+  if (found.own_steps() > note.own_steps()) {
+    note.set_own_steps(found.own_steps());
+    if (!note.has_doubt_ns()) note.set_age_ns(found.age_ns());
+  }
   return note;
 }
 
 std::vector<Silent> find_silent(const wire::Census& census, const format::Ledger& ledger,
-                                const Schedule& schedule, uint32_t ranks) {
+                                uint32_t ranks) {
   const Ranks departing = departing_ranks(census, ranks);
   std::vector<Silent> all;
   for (const Found& found : census.silences()) {
@@ -64,17 +62,20 @@ std::vector<Silent> find_silent(const wire::Census& census, const format::Ledger
       Ranks both = overlap(rest, format::from_runs(note.ranks(), ranks));
       if (both.empty()) continue;
       rest = without(rest, both);
-      all.push_back({std::move(both), updated(note, found, schedule, ledger.next_step()), &found});
+      all.push_back({std::move(both), updated(note, found), &found});
     }
-    if (!rest.empty())
-      all.push_back({std::move(rest), updated({}, found, schedule, ledger.next_step()), &found});
+    if (!rest.empty()) all.push_back({std::move(rest), updated({}, found), &found});
   }
   return all;
 }
 
+int64_t at_their_pace(int64_t others_ns, const format::Silence& note) {
+  return static_cast<int64_t>(static_cast<double>(others_ns) * (note.pace() > 0 ? note.pace() : 1));
+}
+
 // For the steps of which no length is known. Zero if nothing tells.
 int64_t usual_step_ns(const format::Silence& note, const SilenceOrder& order) {
-  if (order.usual_step_ns > 0) return order.usual_step_ns;
+  if (order.usual_step_ns > 0) return at_their_pace(order.usual_step_ns, note);
   return note.age_ns() / static_cast<int64_t>(std::max<uint64_t>(note.own_steps(), 1));
 }
 
@@ -122,21 +123,17 @@ void apply(const Proof& proof, const SilenceOrder& order, const Schedule& schedu
 
 // The time that the lost ranks would at least have needed for a step, which is the trace's
 // `number`. That is what the quickest of the others took, so a step in which all of those waited
-// counts in full. It is less if the lost ranks had got to their last step sooner than the others
-// did.
+// counts in full. It is less if the lost ranks had got to their last step sooner than any other.
 int64_t least_length_ns(const wire::Census::Step& step, uint64_t number, int64_t usual_ns,
                         format::Silence& note) {
-  const int64_t mean_ns = step.since_open_ns() / static_cast<int64_t>(number + 1);
-  if (const int64_t begin_ns =
-          step.since_open_ns() - (step.longest_ns() > 0 ? step.longest_ns() : mean_ns);
+  const int64_t mean_ns = step.least_age_ns() / static_cast<int64_t>(number + 1);
+  if (const int64_t begin_ns = step.least_age_ns() - (step.shortest_ns() > 0 ? 0 : mean_ns);
       note.pace() == 0 && begin_ns > 0 && note.age_ns() > 0) {
     note.set_pace(static_cast<float>(std::clamp(
         static_cast<double>(note.age_ns()) / static_cast<double>(begin_ns), kQuickestPace, 1.0)));
   }
-  const int64_t length_ns = step.shortest_ns() > 0 ? step.shortest_ns()
-                            : mean_ns > 0          ? mean_ns
-                                                   : usual_ns;
-  return static_cast<int64_t>(static_cast<double>(length_ns) * (note.pace() > 0 ? note.pace() : 1));
+  const int64_t others_ns = step.shortest_ns() > 0 ? step.shortest_ns() : mean_ns;
+  return others_ns > 0 ? at_their_pace(others_ns, note) : usual_ns;
 }
 
 // Counts the census's steps against the doubt. Returns the step at which it ends, if it does.
@@ -150,22 +147,24 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
         std::max({schedule.steps_at({0, note.until_ns()}), silent.found->recorded(), first_step});
     return last < end ? std::optional(last + 1) : std::nullopt;
   }
-  // A proof that came in ticks counted no steps, so they may have got as far as any.
-  if (note.pace() == 0 && note.age_ns() == 0 && silent.found->recorded() == 0) {
-    note.set_own_steps(std::max(note.own_steps(), schedule.mark_of(order.recorded).own_steps));
-    note.set_pace(1);
-  }
+  // If nothing says how far they got, their doubt begins after all that any rank began in their
+  // time.
+  const bool may_lead = note.heard_ns() == 0 && silent.found->recorded() == 0;
   uint64_t step = schedule.steps_at({note.own_steps(), 0});
   const int64_t usual_ns = usual_step_ns(note, order);
   if (step < first_step && usual_ns > 0) {  // Those were given up before the proof came.
     const int64_t passed_ns =
-        static_cast<int64_t>(std::min<uint64_t>(first_step - step, note.doubt_ns() / usual_ns)) *
+        static_cast<int64_t>(std::min<uint64_t>(first_step - step, kLongestLifeNs / usual_ns)) *
         usual_ns;
-    note.set_doubt_ns(note.doubt_ns() - passed_ns);
-    if (note.age_ns() > 0) note.set_age_ns(note.age_ns() + passed_ns);
+    note.set_doubt_ns(std::max<int64_t>(note.doubt_ns() - passed_ns, 0));
+    if (note.age_ns() > 0) note.set_age_ns(std::min(note.age_ns() + passed_ns, kLongestLifeNs));
   }
   for (step = std::max(step, first_step); step < end; ++step) {
     const auto& found = census.steps(static_cast<int>(step - first_step));
+    if (may_lead && census.has_first_start_ns() &&
+        (found.least_age_ns() == 0 ||
+         found.least_age_ns() <= note.until_ns() - census.first_start_ns()))
+      continue;
     const int64_t length_ns = least_length_ns(found, step, usual_ns, note);
     note.set_doubt_ns(std::max<int64_t>(note.doubt_ns() - length_ns, 0));
     if (note.age_ns() > 0) note.set_age_ns(note.age_ns() + length_ns);  // As own_steps grows.
@@ -181,8 +180,9 @@ std::optional<uint64_t> use_up_doubt(Silent& silent, const wire::Census& census,
 
 // Their agent may have looked at them a while before it spoke. Without the run's start on its
 // clock, nothing dates their end.
-void depart(const format::Silence& note, const Ranks& lost, uint64_t step, uint32_t ranks,
+void depart(const format::Silence& note, Departure departure, uint32_t ranks,
             wire::Census& census) {
+  const Ranks& lost = departure.ranks;
   if (lost.empty()) return;
   Death end{.ranks = lost, .status_unknown = true};
   if (census.has_first_start_ns()) {
@@ -193,7 +193,8 @@ void depart(const format::Silence& note, const Ranks& lost, uint64_t step, uint3
           std::clamp(note.until_ns(), end.earliest_ns, end.earliest_ns + kLongestLifeNs);
   }
   wire::Ends ends;
-  *ends.add_departures() = format::to_message(Departure{lost, step, ProcessState::kEnded});
+  departure.how = ProcessState::kEnded;
+  *ends.add_departures() = format::to_message(departure);
   Endings endings;
   endings.deaths.push_back(std::move(end));
   *ends.mutable_endings() = format::to_message(endings);
@@ -205,7 +206,7 @@ void depart(const format::Silence& note, const Ranks& lost, uint64_t step, uint3
 SilenceNews follow_silences(const SilenceOrder& order, uint64_t first_step, uint32_t ranks,
                             const format::Ledger& ledger, wire::Census& census) {
   const Schedule& schedule = order.schedule;
-  std::vector<Silent> all = find_silent(census, ledger, schedule, ranks);
+  std::vector<Silent> all = find_silent(census, ledger, ranks);
   for (const Proof& proof : order.proofs) apply(proof, order, schedule, ranks, all);
 
   const Ranks were_lost = format::from_set(ledger.roll().lost(), ranks);
@@ -239,7 +240,10 @@ SilenceNews follow_silences(const SilenceOrder& order, uint64_t first_step, uint
   news.opens_launch = news.lost != were_lost || !departing.empty();
   news.is_worth_a_record =
       news.opens_launch || merged(std::move(proven)) != proven_ranks(ledger, ranks);
-  for (const Silent* silent : departing) depart(silent->note, silent->ranks, end, ranks, census);
+  for (const Silent* silent : departing) {
+    depart(silent->note, {.ranks = silent->ranks, .step = end, .is_reckoned = !schedule.by_clock()},
+           ranks, census);
+  }
   return news;
 }
 
@@ -254,8 +258,8 @@ void depart_at_the_end(const format::Ledger& ledger, uint64_t recorded, uint32_t
                        wire::Census& census) {
   const uint64_t step = std::max(ledger.next_step(), recorded);  // The budget may be spent.
   const Ranks lost = format::from_set(ledger.roll().lost(), ranks);
-  for (const Silent& silent : find_silent(census, ledger, Schedule{}, ranks)) {
-    depart(silent.note, overlap(silent.ranks, lost), step, ranks, census);
+  for (const Silent& silent : find_silent(census, ledger, ranks)) {
+    depart(silent.note, {.ranks = overlap(silent.ranks, lost), .step = step}, ranks, census);
   }
 }
 
