@@ -89,6 +89,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [unread-is-not-absent](unread-is-not-absent.md): Unread is not absent.
 - [whose-rows](whose-rows.md): Whose rows they are.
 - [proof-of-a-run](proof-of-a-run.md): Rows join a run only with proof, and the others are kept.
+- [removing-runs](removing-runs.md): A removal is a note in the place of a run's state, and needs no election.
 - [lost-hosts](lost-hosts.md): Once a host is proven gone, the others' later steps are saved.
 
 ## Launching

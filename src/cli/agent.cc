@@ -89,6 +89,7 @@ class EndAwareAgent final : public tree::Agent {
         unanswered_for() + std::min<net::Time>(unanswered_for(), std::chrono::minutes(5));
     const auto ask = [cluster = cluster_, answer = answer_] {
       const store::RunListing run = store::look_up_run(cluster, cluster.run);
+      if (run.is_removed) *answer = Answer::kEnded;
       if (!run.ended) return;
       const auto has_lack = [&] {
         const auto last = store::open_live_log(cluster, cluster.run)->heads(run.records - 1);

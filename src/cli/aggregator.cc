@@ -43,6 +43,8 @@ int run_aggregator(const Flags& flags) {
   salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings,
                                         salvage::find_in_folders(rows), &guard, flags.heard_rows);
   loop.serve(aggregator);
+  if (aggregator.run_is_removed())
+    throw Error("run {} was removed, and its name stays taken; give another", cluster.run);
   return 0;
 }
 

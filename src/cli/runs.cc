@@ -84,6 +84,7 @@ Sealed find_sealed_rows(const net::Cluster& cluster, store::Health& found) {
     if (health.state == store::StoreHealth::State::kUnreachable) continue;
     for (const auto& [name, bytes] : store::runs_with_segments(cluster, health.address)) {
       sealed.by_store[index] += bytes;
+      if (found.removed.contains(name)) continue;
       sealed.by_run[name] += bytes;
       const auto later = std::ranges::lower_bound(found.runs, name, {}, &store::RunListing::name);
       if (later == found.runs.end() || later->name != name)

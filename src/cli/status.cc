@@ -274,6 +274,7 @@ int show(const Flags& flags) {
       cluster, store::Look::kThorough,
       cluster.run.empty() ? store::Runs::all() : store::Runs::named(cluster.run));
 
+  if (found.run(cluster.run).is_removed) throw Error("run {} was removed", cluster.run);
   Status status;
   add_stores(status, found);
   if (cluster.run.empty()) {

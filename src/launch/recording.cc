@@ -68,6 +68,8 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
         number += random() % (kLongestStride * losses);
       if (losses > kLossesInOrder) number += random() % (losses * losses);
     }
+    if (!may_rename && store::look_up_run(cluster, wanted).is_removed)
+      throw Error("run {} was removed, and its name stays taken; give another --run", wanted);
     if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);
     const std::string ending = fmt::format(".{}", number);
@@ -135,8 +137,10 @@ void claim_run(RecordingOptions& options, bool must_record) {
     options.run_identity = options.cluster->run_identity;
     if (!must_record) return;
     const store::RunListing given = store::look_up_run(*options.cluster, options.run);
-    if (given.stores_with_end >= 2)
-      throw Error("the run {} has ended already; start the aggregators of a new one", options.run);
+    if (given.stores_with_end >= 2 || given.is_removed) {
+      throw Error("the run {} has {}; start the aggregators of a new one", options.run,
+                  given.is_removed ? "been removed" : "ended already");
+    }
     if (given.records == 0) return;
     say("the given aggregators serve another job, so this one gets aggregators of its own");
     options.cluster->aggregators.clear();

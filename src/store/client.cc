@@ -83,8 +83,8 @@ class LiveLog : public format::LogSource {
 
   [[noreturn]] void fail_for_lost_records() const {
     throw Error(
-        "the stores no longer hold all that was read of run {}: it was removed, or they lost "
-        "their disks or were restored; open it anew for what they have",
+        "the stores no longer hold all that was read of run {}: they lost their disks or were "
+        "restored; open it anew for what they have",
         run_);
   }
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,12 +61,14 @@ struct RunListing {
   bool ended = false;
   uint32_t stores_with_end = 0;  // A reader is sure to see it once there are two.
   bool has_root = false;         // A root is connected, and was not found silent.
+  bool is_removed = false;
 };
 
 struct Health {
   std::vector<StoreHealth> stores;  // In the cluster's order.
   std::vector<RunListing>
       runs;  // Those asked for, by name, as far as the stores that answered know.
+  std::set<std::string> removed;  // Likewise. They are not among `runs`.
 
   // One without records if they do not know it.
   RunListing run(const std::string& name) const;

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 
 #include "model/text.h"
 #include "store/client.h"
@@ -24,12 +25,26 @@ void take_health(const Report& report, StoreHealth& health) {
   health.repaired_records = report.repaired_records();
 }
 
+// A store that has just come back may still list some of them.
+std::set<std::string> removed_runs(const HealthCheck& check) {
+  std::set<std::string> removed;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (!check.answer(store)) continue;
+    for (const auto& [name, entry] : check.answer(store)->runs) {
+      if (entry.state().has_removal()) removed.insert(name);
+    }
+  }
+  return removed;
+}
+
 // Adds a store's entries to `runs`, and returns how many records they have.
-uint64_t tally(const HealthCheck::Answer& answer, std::map<std::string, RunListing>& runs) {
+uint64_t tally(const HealthCheck::Answer& answer, const std::set<std::string>& removed,
+               std::map<std::string, RunListing>& runs) {
   uint64_t records = 0;
   for (const auto& [name, entry] : answer.runs) {
     const Mark& mark = entry.state().committed();
-    if (mark.records() == 0 || entry.standing() == RunEntry::DISPUTED) continue;
+    if (mark.records() == 0 || entry.standing() == RunEntry::DISPUTED || removed.contains(name))
+      continue;
     RunListing& run = runs[name];
     run.name = name;
     run.records = std::max(run.records, mark.records());
@@ -52,7 +67,8 @@ bool may_write(const StoreHealth& health) {
 
 RunListing Health::run(const std::string& name) const {
   const auto found = std::ranges::find(runs, name, &RunListing::name);
-  return found == runs.end() ? RunListing{} : *found;
+  return found == runs.end() ? RunListing{.name = {}, .is_removed = removed.contains(name)}
+                             : *found;
 }
 
 bool Health::can_read() const {
@@ -76,13 +92,14 @@ Health check_health(const net::Cluster& cluster, Look look, const Runs& wanted) 
   Health survey;
   std::map<std::string, RunListing> runs;
   std::array<uint64_t, kStores> records{};
+  survey.removed = removed_runs(check);
   const bool lists_all = wanted.prefix == "";
   for (uint32_t store = 0; store < kStores; ++store) {
     StoreHealth& health = survey.stores.emplace_back();
     health.address = printable(check.directory().address(store));
     if (const HealthCheck::Answer* answer = check.answer(store)) {
       take_health(answer->report, health);
-      const uint64_t listed = tally(*answer, runs);
+      const uint64_t listed = tally(*answer, survey.removed, runs);
       records[store] = lists_all ? listed : answer->report.records();
     } else {
       health.problem = loop.last_failure(check.directory().address(store));

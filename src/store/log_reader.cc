@@ -23,6 +23,7 @@ void LogReader::on_message(const net::Address& from, net::Service service, std::
   std::optional<Message> message = parse(bytes);
   if (service != net::Service::kStore || !message) return;
   if (message->has_data()) fetcher_.on_data(from, *message->mutable_data());
+  may_be_removed_ |= message->status().state().has_removal();
   if (message->has_status() && finding_ && quorum_.on_status(message->status())) weigh_answers();
 }
 
@@ -35,7 +36,7 @@ void LogReader::on_tick() {
     candidate_ = furthest->state().committed();
     candidate_is_merged_ = furthest->ready();
   }
-  if (candidate_ && candidate_->ended() && io_.now() >= one_will_do_at_) {
+  if (!quorum_.removal() && candidate_ && candidate_->ended() && io_.now() >= one_will_do_at_) {
     found(*candidate_, furthest->index());
     return;
   }
@@ -55,8 +56,9 @@ void LogReader::find_saved() {
 
 bool LogReader::make_do() {
   const std::optional<Status>& furthest = quorum_.furthest();
-  if (furthest) found(furthest->state().committed(), furthest->index());
-  return furthest.has_value();
+  if (!furthest || quorum_.removal()) return false;
+  found(furthest->state().committed(), furthest->index());
+  return true;
 }
 
 void LogReader::ask_all() {
@@ -64,7 +66,7 @@ void LogReader::ask_all() {
 }
 
 void LogReader::ask(uint32_t store) {
-  // A copy that is not merged may be that of a removed run, which no store must take on.
+  // A copy that is not merged may be that of a deleted run, which no store must take on.
   const std::optional<Status>& status = quorum_.status(store);
   const bool has_begun = status && status->state().committed().records() > 0;
   Ask ask;
@@ -72,7 +74,14 @@ void LogReader::ask(uint32_t store) {
   quorum_.ask(store, ask);
 }
 
+void LogReader::weigh_removal() {
+  if (!quorum_.two([](const Status& status) { return status.state().has_removal(); })) return;
+  is_removed_ = heard_two_ = true;
+  found({}, 0);
+}
+
 void LogReader::weigh_answers() {
+  if (quorum_.removal()) return weigh_removal();
   const std::optional<Status>& furthest = quorum_.furthest();
   if (candidate_ && are_of_different_logs(*candidate_, furthest->state().committed()))
     candidate_.reset();
@@ -136,6 +145,7 @@ void LogReader::found(const Mark& saved, uint32_t holder) {
 std::string_view LogReader::answer_of(uint32_t store) const {
   const std::optional<Status>& status = quorum_.status(store);
   if (!status) return "";
+  if (status->state().has_removal()) return "has removed it";
   const bool behind = candidate_ && !leads_to(*candidate_, status->state().committed());
   if (end_is_in_doubt_) return "answered, but cannot tell alone whether the run has ended";
   return behind ? "behind, and has not caught up" : "answered";

@@ -8,6 +8,8 @@
 // A committed end is passed on too, but in the end needs no second store: nothing can follow it,
 // and every window before it was on two stores before the end was proposed. The next reader
 // may then find only votes for it. Two equal ones prove it, and fewer leave it in doubt.
+//
+// A removal is passed on like a commit mark, and is told only once two stores have it.
 #pragma once
 
 #include <functional>
@@ -42,6 +44,10 @@ class LogReader : public net::Node {
 
   bool busy() const { return finding_ || fetcher_.busy(); }
   const Mark& saved() const { return saved_; }
+  // If that is what finding has found. Nothing is saved then.
+  const Removal* removal() const { return is_removed_ ? &*quorum_.removal() : nullptr; }
+  // Some store has said so, perhaps in answer to a read.
+  bool may_be_removed() const { return may_be_removed_; }
   bool led() const { return led_; }  // Whether the run had a root when saved() was found.
   bool heard_two() const { return heard_two_; }                // Or else it made do.
   bool may_lack_records() const { return may_lack_records_; }  // As in RunState.
@@ -56,6 +62,7 @@ class LogReader : public net::Node {
   void ask_all();
   void ask(uint32_t store);
   void weigh_answers();
+  void weigh_removal();
   bool weigh_votes_for_the_end();
   bool pass_on_end(const Mark& end);  // Returns true.
   void found(const Mark& saved, uint32_t holder);
@@ -71,6 +78,8 @@ class LogReader : public net::Node {
   std::optional<Mark> candidate_;
   bool candidate_is_merged_ = false;
   Mark saved_;
+  bool is_removed_ = false;
+  bool may_be_removed_ = false;
   bool led_ = false;
   bool heard_two_ = false;
   bool may_lack_records_ = false;

@@ -358,7 +358,7 @@ struct Proposer::State {
       case Phase::kIdle:
         return;
       case Phase::kPolling:
-        if (quorum.two(std::bind_front(&State::is_vacant, this))) prepare();
+        if (!quorum.removal() && quorum.two(std::bind_front(&State::is_vacant, this))) prepare();
         return;
       case Phase::kPreparing: {
         const auto promised = [this](const Status& status) {
@@ -546,6 +546,8 @@ Proposer::Role Proposer::role() const {
   if (state_->phase == Phase::kIdle) return Role::kIdle;
   return state_->phase == Phase::kLeading ? Role::kLeading : Role::kCampaigning;
 }
+
+bool Proposer::run_is_removed() const { return state_->quorum.removal().has_value(); }
 
 uint64_t Proposer::epoch() const { return state_->epoch; }
 

@@ -54,6 +54,8 @@ class Proposer final : public net::Node, public LogWriter {
   void resign();
   // Falls back to kIdle once fenced, or when its patience with the stores is over.
   Role role() const;
+  // Then nobody will lead again.
+  bool run_is_removed() const;
 
   // The rest is for a leader. It starts with every earlier record saved.
   uint64_t epoch() const override;

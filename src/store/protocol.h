@@ -15,6 +15,8 @@ namespace laggard::store {
 inline constexpr uint32_t kStores = 3;
 inline constexpr uint64_t kMaxRecordBytes = uint64_t{120} << 20;
 inline constexpr size_t kMaxRunNameBytes = 128;
+// A store remembers each run that was removed, in a state file of 8 kB.
+inline constexpr uint64_t kMaxRemovals = 100'000;
 // How long a leader and its stores go on believing in each other without a word that is needed.
 inline constexpr net::Time kLease = std::chrono::milliseconds(1500);
 // An idle leader says nothing, so its lease ends only this long after a store has asked for a word.
@@ -34,7 +36,7 @@ uint64_t number_after(uint64_t highest, uint64_t random);
 bool operator==(const Mark& a, const Mark& b);
 bool operator==(const Vote& a, const Vote& b);
 bool operator==(const RunState& a, const RunState& b);
-// Two logs can have one name if a run was removed, and an old folder still has it.
+// Two logs can have one name if a run's files were deleted by hand, and an old folder has them.
 bool are_of_different_logs(const Mark& a, const Mark& b);
 // Whether `to` can be that same log, or a later state of it.
 bool leads_to(const Mark& mark, const Mark& to);

@@ -25,18 +25,19 @@ bool is_further(const Status& a, const Status& b) {
   return a.ready();
 }
 
+}  // namespace
+
 bool is_newer(const Status& a, const Status& b) {
   return is_same(sender(a), sender(b)) ? a.sequence() > b.sequence()
                                        : is_later(sender(a), sender(b));
 }
-
-}  // namespace
 
 Quorum::Quorum(net::Io& io, Directory& directory, std::string run)
     : io_(io),
       directory_(directory),
       run_(std::move(run)),
       next_serial_(io.random() >> 1),
+      oldest_serial_(next_serial_),
       first_serial_(next_serial_) {
   require_run_name(run_);
 }
@@ -50,6 +51,7 @@ void Quorum::forget() {
 uint64_t Quorum::ask(uint32_t store, Ask ask) {
   ask.set_run(run_);
   ask.set_serial(next_serial_);
+  if (removal_) *ask.mutable_removal() = *removal_;
   Message message;
   *message.mutable_ask() = std::move(ask);
   send(io_, directory_.address(store), message);
@@ -69,9 +71,14 @@ bool Quorum::is_due(uint32_t store, net::Time usual) const {
   return io_.now() - asked_at_[store] >= pause_for(store, usual);
 }
 
+bool Quorum::is_answer(const Status& status) const {
+  return status.serial() >= oldest_serial_ && status.serial() < next_serial_ &&
+         is_well_formed(status.index(), status.members());
+}
+
 bool Quorum::on_status(const Status& status) {
-  if (status.serial() >= next_serial_ || !is_well_formed(status.index(), status.members()))
-    return false;
+  if (!is_answer(status)) return false;
+  if (status.state().has_removal()) removal_ = status.state().removal();
   std::erase_if(unanswered_[status.index()],
                 [&](const Question& question) { return question.serial <= status.serial(); });
   if (status.serial() < first_serial_) return false;

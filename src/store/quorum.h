@@ -30,6 +30,12 @@ class Quorum {
   // Returns whether it was news. Only a store that has recovered the run brings any.
   bool on_status(const Status& status);
 
+  // Whether it is well formed, and answers some question of this client's.
+  bool is_answer(const Status& status) const;
+  // Once any store has told of one, or after note_removal(), every question passes it on.
+  const std::optional<Removal>& removal() const { return removal_; }
+  void note_removal(const Removal& removal) { removal_ = removal; }
+
   // The status with the longest commit mark, even from a store that has not recovered. Those
   // records are final, but later ones may have been saved.
   const std::optional<Status>& furthest() const { return furthest_; }
@@ -49,13 +55,17 @@ class Quorum {
   Directory& directory_;
   std::string run_;
   uint64_t next_serial_;
+  const uint64_t oldest_serial_;
   uint64_t first_serial_;
+  std::optional<Removal> removal_;
   std::array<std::optional<Status>, kStores> statuses_;
   std::optional<Status> furthest_;
   std::array<std::deque<Question>, kStores> unanswered_;  // The oldest of them.
   std::array<net::Time, kStores> asked_at_{};
 };
 
+// Of two statuses from one place.
+bool is_newer(const Status& a, const Status& b);
 // The longer of the two commit marks.
 const Mark& furthest_commit(const Quorum::Pair& pair);
 

@@ -51,6 +51,10 @@ void Replica::load() {
   fork_.start(state_);
   if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
   state_.clear_held();
+  if (state_.has_removal()) {
+    remove(state_.removal());
+    rewrite_ = files_.log_bytes() > 0;
+  }
   owner_.on_touched(*this);
 }
 
@@ -61,6 +65,7 @@ void Replica::leave_unread(std::string denial) {
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
+  if (removal_) return;
   if (ask.intent() == Ask::CANVASS) return doubt_leader(/*for_candidate=*/true);
   if (ask.epoch() < promise_ || is_other_log(ask.chosen())) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
@@ -129,7 +134,7 @@ void Replica::receive(uint64_t epoch, Piece& piece) {
 }
 
 void Replica::learn_chosen(const Mark& mark) {
-  if (is_other_log(mark)) return;
+  if (removal_ || is_other_log(mark)) return;
   if (mark.records() > chosen_.records() || are_of_different_logs(mark, chosen_)) chosen_ = mark;
 }
 
@@ -155,7 +160,7 @@ void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
 // Only once both peers are heard. A copy of a reservation that failed would otherwise count as a
 // second word against the other peer's log.
 void Replica::inherit_reservation() {
-  if (identity_ != 0 || state_.committed().records() > 0) return;
+  if (removal_ || identity_ != 0 || state_.committed().records() > 0) return;
   if (peers_reservation_ == 0 || a_peer_has_records_) return;
   identity_ = peers_reservation_;
   rewrite_state();
@@ -168,14 +173,15 @@ void Replica::stop_awaiting(uint32_t peer) {
 
 // It forgets what was chosen, or it would never commit the records that take those places.
 void Replica::note_lost_records() {
-  if (state_.committed().ended()) return;
+  if (removal_ || state_.committed().ended()) return;
   may_lack_records_ = true;
   chosen_ = state_.committed();
 }
 
 void Replica::learn_from(uint32_t peer, const RunEntry& entry, bool is_ready) {
   const RunState& theirs = entry.state();
-  if (is_other_log(theirs.committed())) return;
+  if (theirs.has_removal()) remove(theirs.removal());
+  if (removal_ || is_other_log(theirs.committed())) return;
   if (theirs.may_lack_records() && !may_lack_records_) note_lost_records();
   // To have heard of a fork says that this log is on its right side, so that must be settled first.
   const bool is_settled = is_ready || !had_records_;
@@ -186,7 +192,7 @@ void Replica::learn_from(uint32_t peer, const RunEntry& entry, bool is_ready) {
   if (may_copy_from(entry, is_ready)) learn_chosen(theirs.committed());
 }
 
-// A copy that is not merged may be that of a removed run, whose name a later one has taken. It may
+// A copy that is not merged may be that of a deleted run, whose name a later one has taken. It may
 // also be a lost disk that has come back, and the third store may have gone on without its records.
 bool Replica::may_copy_from(const RunEntry& entry, bool is_ready) const {
   if (entry.standing() != RunEntry::MERGING && entry.standing() != RunEntry::DISPUTED) return true;
@@ -207,23 +213,27 @@ void Replica::note_held(uint32_t peer, const RunState& state) {
 }
 
 bool Replica::held_more(uint32_t peer, const RunState& state) const {
-  return !is_other_log(state.committed()) && held_.at(peer) > records_with_vote(state);
+  return !removal_ && !state.has_removal() && !is_other_log(state.committed()) &&
+         held_.at(peer) > records_with_vote(state);
 }
 
+// Nothing that a peer holds can add to a removal.
 bool Replica::recovered() const {
+  if (state_.has_removal()) return true;
   return denial_.empty() && !hides_records() &&
          std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield() &&
          fork_.verdict(state_.committed()) == Fork::Verdict::kStands;
 }
 
 bool Replica::is_level_with(const RunState& peers) const {
+  if (removal_ || peers.has_removal()) return state_.has_removal() && peers.has_removal();
   return recovered() && state_.committed() == peers.committed() &&
          state_.has_forked_after() == peers.has_forked_after() &&
          (may_lack_records_ == peers.may_lack_records() || state_.committed().ended());
 }
 
 bool Replica::is_disputed() const {
-  return std::ranges::any_of(must_match_, [this](const std::optional<RunEntry>& owed) {
+  return !removal_ && std::ranges::any_of(must_match_, [this](const std::optional<RunEntry>& owed) {
     return owed && is_other_log(owed->state().committed());
   });
 }
@@ -296,7 +306,7 @@ const Vote* Replica::vote_owed() const {
 
 // During a write it cannot tell, and the store asks again afterwards.
 bool Replica::is_behind() const {
-  return !writing_ && denial_.empty() &&
+  return !writing_ && denial_.empty() && !removal_ &&
          (chosen_.records() > state_.committed().records() || vote_owed() != nullptr);
 }
 
@@ -416,7 +426,8 @@ void Replica::start_write() {
   drop_what_is_overtaken();
   if (write_after_ && context_.io.now() < *write_after_) return;
   write_after_.reset();
-  if (must_yield()) return set_aside();
+  if (removal_ && !rewrite_) return;
+  if (!removal_ && must_yield()) return set_aside();
   rewrite_ |= may_lack_records_ != state_.may_lack_records();
   const bool commit = state_.has_vote() && state_.vote().mark() == chosen_;
   if (!commit && !copied_ && !can_vote() && promise_ == state_.promised() && !rewrite_) return;
@@ -426,6 +437,8 @@ void Replica::start_write() {
     awaits_turn_ = !took_turn_;
     if (awaits_turn_) return;
   }
+
+  if (removal_) return write_removal();
 
   RunState next = state_;
   next.set_promised(promise_);
@@ -489,7 +502,7 @@ void Replica::describe(Status& status) const {
   *status.mutable_state() = state_;
   status.mutable_state()->set_may_lack_records(may_lack_records_);
   status.set_led(led());
-  status.set_promising(promise_ > state_.promised());
+  status.set_promising(!removal_ && promise_ > state_.promised());
   if (!incoming_) return;
   *status.mutable_incoming() = incoming_->vote;
   status.set_received(incoming_->record->size());

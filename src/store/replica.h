@@ -80,6 +80,11 @@ class Replica {
   void start_copy();
   bool copying() const { return fetcher_.busy() || copied_.has_value(); }
 
+  // From now on it takes nothing for the run. Call advance() afterwards.
+  void remove(const Removal& removal);
+  // Its state() says so once that is synced.
+  bool is_being_removed() const { return removal_.has_value(); }
+
   // As in RunState.
   void note_lost_records();
   bool may_lack_records() const { return may_lack_records_; }
@@ -135,6 +140,7 @@ class Replica {
   bool can_vote() const;
   const Vote* vote_owed() const;
   void start_write();
+  void write_removal();
   void note_failed_write();
   void write(const RunState& next, const net::Bytes& records);
 
@@ -163,6 +169,7 @@ class Replica {
   Mark chosen_;
   std::optional<Incoming> incoming_;
   std::optional<Copied> copied_;
+  std::optional<Removal> removal_;
   bool rewrite_ = false;
   bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;

@@ -63,7 +63,11 @@ void Replicas::refile(Replica& replica) {
   }
   filed.kinds = kinds;
   const Mark& committed = replica.state().committed();
-  const Totals share{committed.records() > 0 ? 1U : 0U, committed.records(), committed.bytes()};
+  const Totals share{.runs = committed.records() > 0 ? 1U : 0U,
+                     .removed = replica.state().has_removal() ? 1U : 0U,
+                     .records = committed.records(),
+                     .bytes = committed.bytes()};
+  totals_.removed += share.removed - filed.share.removed;
   totals_.runs += share.runs - filed.share.runs;
   totals_.records += share.records - filed.share.records;
   totals_.bytes += share.bytes - filed.share.bytes;

@@ -40,7 +40,8 @@ class Replicas {
 
   // What is committed.
   struct Totals {
-    uint64_t runs = 0;  // With a record. The other names are only reserved.
+    uint64_t runs = 0;  // With a record. The other names are only reserved, or removed.
+    uint64_t removed = 0;
     uint64_t records = 0;
     uint64_t bytes = 0;
   };

@@ -232,6 +232,23 @@ std::string RunFiles::set_aside(const Mark& mark) const {
   return path;
 }
 
+// Both slots get the state, so that damage to one cannot bring the earlier state back.
+void RunFiles::remove(const RunState& state, const Mark& mark) {
+  Mark removed;
+  removed.set_origin(state.removal().origin());
+  if (are_of_different_logs(mark, removed)) set_aside(mark);
+  const bool was_here = disk_.size(state_.path()) > 0;  // A refill would list the folder for each.
+  for (int slot = 0; slot < 2; ++slot) state_.save(state, kLayoutWithRemoval);
+  const std::string fork =
+      fmt::format("{}.{:016x}-", std::filesystem::path(log_).stem().string(), removed.origin());
+  for (const std::string& file : was_here ? disk_.list(kRunsFolder) : std::vector<std::string>()) {
+    if (file.starts_with(fork) && file.ends_with(".aside"))
+      disk_.remove(fmt::format("{}/{}", kRunsFolder, file));
+  }
+  disk_.remove(log_);
+  disk_.sync(kRunsFolder);
+}
+
 void RunFiles::save(const RunState& state, uint64_t offset, std::string_view records) {
   if (!records.empty()) {
     if (offset < written_bytes_) note_rewrite(offset, records);

@@ -39,6 +39,10 @@ class RunFiles {
   // Gives the log, which ends at `mark`, a name that no store looks at. Returns that.
   std::string set_aside(const Mark& mark) const;
 
+  // Syncs `state`, which has a removal, and then deletes the log, which ends at `mark`. A log of
+  // another origin is only set aside. It may be repeated.
+  void remove(const RunState& state, const Mark& mark);
+
   // Up to about `most_bytes` of what `read` asks for, unchecked. It must lie in the committed part.
   Data read(const Read& read, uint64_t most_bytes) const;
   // The whole records that start in [offset, end), unchecked: about `most_bytes`, and at least one.

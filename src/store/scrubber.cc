@@ -43,7 +43,9 @@ bool Scrubber::on_data(const net::Address& from, Data& data) {
 void Scrubber::advance() {
   if (step_ == Step::kFetching && !fetcher_.busy()) skip_damage();
   if (step_ != Step::kWaiting || context_.io.now() < resume_at_) return;
-  if (!run_.empty() && replicas_.at(run_).state().committed().origin() != origin_) {  // Set aside.
+  if (!run_.empty() &&
+      (replicas_.at(run_).is_being_removed() ||
+       replicas_.at(run_).state().committed().origin() != origin_)) {  // Set aside or removed.
     std::erase_if(damaged_, [this](const auto& damage) { return damage.first == run_; });
     end_ = 0;
   }
@@ -52,7 +54,8 @@ void Scrubber::advance() {
 }
 
 void Scrubber::next_run() {
-  const auto next = replicas_.all().upper_bound(run_);
+  auto next = replicas_.all().upper_bound(run_);
+  while (next != replicas_.all().end() && next->second->is_being_removed()) ++next;
   const bool pass_is_over = next == replicas_.all().end();
   run_ = pass_is_over ? "" : next->first;
   cursor_.Clear();
@@ -82,6 +85,10 @@ void Scrubber::check(Replica& replica) {
         checked->intact = extend(checked->intact, files.read_records(offset, end, most_bytes));
       },
       [this, &replica, checked](bool) {
+        if (replica.is_being_removed()) {
+          step_ = Step::kWaiting;
+          return;
+        }
         if (!checked->state_is_whole) replica.rewrite_state();
         if (checked->intact == cursor_) return fetch_repair();
         const uint64_t bytes =
@@ -116,6 +123,9 @@ void Scrubber::repair(std::string record, const Mark& after) {
   context_.write([&files = replicas_.at(run_).files(), offset = cursor_.bytes(),
                   record = std::move(record)] { files.repair(offset, record); },
                  [this, after](bool saved) {
+                   // The log may have been deleted just before, and is then there again.
+                   if (Replica& replica = replicas_.at(run_); replica.is_being_removed())
+                     replica.rewrite_state();
                    if (saved) {
                      spdlog::info("store {}: repaired record {} of run {}", context_.options.index,
                                   cursor_.records(), run_);

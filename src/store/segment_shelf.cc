@@ -116,6 +116,11 @@ bool SegmentShelf::has_file(const std::string& run, const std::string& name) con
   return found != held_.end() && found->second.contains(name);
 }
 
+bool SegmentShelf::is_removed(const std::string& run) const {
+  const Replica* replica = replicas_.find(run);
+  return replica && replica->state().has_removal();
+}
+
 void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) {
   const SegmentMessage::Kind kind = message.kind();
   if (kind == SegmentMessage::LIST) return answer_list(from, message);
@@ -125,6 +130,12 @@ void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) 
   const auto reply_with = [&](SegmentMessage::Kind reply) {
     answer(from, segment_message(reply, message.run(), message.name()));
   };
+  if (kind == SegmentMessage::PUT && is_removed(message.run())) {
+    SegmentMessage refusal =
+        segment_message(SegmentMessage::REFUSED, message.run(), message.name());
+    refusal.set_problem("the run was removed");
+    return answer(from, std::move(refusal));
+  }
   if (kind == SegmentMessage::PUT && holds(message.run(), message.name()))
     return reply_with(SegmentMessage::HELD);
   const bool is_held = has_file(message.run(), message.name());
@@ -195,8 +206,10 @@ void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& q
 }
 
 void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& committed) {
+  std::vector<std::string> removed;
   for (const auto& entry : held_) {
     const std::string& run = entry.first;
+    if (is_removed(run)) removed.push_back(run);
     const Mark end = committed(run);
     if (!end.ended() || !swept_.insert(run).second) continue;
     const auto settled = std::make_shared<std::vector<std::string>>();
@@ -207,6 +220,7 @@ void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& comm
             on_message({}, segment_message(SegmentMessage::DROP, run, name));
         });
   }
+  for (const std::string& run : removed) drop_all(run);
 }
 
 void SegmentShelf::drop_all(const std::string& run) {

@@ -36,8 +36,9 @@ class SegmentShelf {
   bool holds(const std::string& run, const std::string& name) const;
   // Stores a peer's copy, and tells `done` whether that worked. False if it cannot begin now.
   bool keep(SegmentMessage copy, std::function<void(bool)> done);
-  // Drops the segments of the runs that have ended with all their rows, in case word of that did
-  // not come. `committed` gives a run's commit mark.
+  void drop_all(const std::string& run);
+  // Drops the segments of the runs that are removed, or have ended with all their rows, in case
+  // word of that did not come. `committed` gives a run's commit mark.
   void sweep(const std::function<Mark(const std::string& run)>& committed);
 
  private:
@@ -47,13 +48,13 @@ class SegmentShelf {
     std::function<void(bool)> done = {};  // In place of an answer.
   };
 
+  bool is_removed(const std::string& run) const;
   bool has_file(const std::string& run, const std::string& name) const;
   SegmentRoom::Logs growing_logs(const std::string& run) const;
   bool add_job(Job job);
   void answer_browse(const net::Address& from, const SegmentMessage& question);
   void answer(const net::Address& to, SegmentMessage message);
   void answer_list(const net::Address& from, const SegmentMessage& question);
-  void drop_all(const std::string& run);
   void start_jobs();
   void put(const std::shared_ptr<Job>& job);
   void get(const std::shared_ptr<Job>& job);

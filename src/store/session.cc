@@ -4,6 +4,7 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "store/proposer.h"
+#include "store/remover.h"
 
 namespace laggard::store {
 namespace {
@@ -48,6 +49,7 @@ const Mark& Session::find_saved(Stores needed) {
     since = loop_.now();
     is_found = wait(kQuorumTimeout);
   }
+  if (reader_.removal()) throw Error("{}", removal_text(run_, *reader_.removal()));
   if (is_found || (needed == Stores::kAny && reader_.make_do())) return reader_.saved();
   std::vector<std::string> states;
   for (uint32_t store = 0; store < kStores; ++store) {
@@ -85,6 +87,7 @@ void Session::read(uint64_t index, const std::function<void(LogReader&)>& start)
     start(reader_);
     while (!wait(kReadTimeout) && is_receiving(loop_.now() - kQuorumTimeout)) continue;
     if (reader_.fetcher().result() == Fetcher::Result::kAccepted) return;
+    if (reader_.may_be_removed()) find_saved();  // Which says so.
     if (reader_.fetcher().result() == Fetcher::Result::kDamaged) {
       throw Error("record {} of run {} is damaged on every store that answers", index, run_);
     }

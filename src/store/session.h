@@ -16,7 +16,8 @@ inline net::LoopOptions client_options(const net::Cluster& cluster) {
   return {.secret = net::read_secret_file(cluster.secret_file)};
 }
 
-// Each call throws Error if the stores do not answer, or every copy is damaged.
+// Each call throws Error if the stores do not answer, every copy is damaged, or the run was
+// removed.
 class Session {
  public:
   Session(const net::LoopOptions& options, const Directory& directory, const std::string& run)

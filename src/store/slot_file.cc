@@ -26,8 +26,8 @@ struct SlotHeader {
 };
 constexpr size_t kCheckedFrom = offsetof(SlotHeader, version);
 
-std::string make_slot(uint64_t sequence, const std::string& message) {
-  SlotHeader header{{}, 0, kLayoutVersion, static_cast<uint32_t>(message.size()), sequence};
+std::string make_slot(uint64_t sequence, uint32_t version, const std::string& message) {
+  SlotHeader header{{}, 0, version, static_cast<uint32_t>(message.size()), sequence};
   kMagic.copy(header.magic, sizeof header.magic);
   std::string slot = std::string(reinterpret_cast<const char*>(&header), sizeof header) + message;
   if (slot.size() > kSlotBytes) throw Error("a store's state does not fit its slot");
@@ -85,9 +85,9 @@ SlotFile::SlotFile(Disk& disk, std::string folder, const std::string& name)
 bool SlotFile::load(google::protobuf::MessageLite& message, Unreadable unreadable) {
   for (const std::optional<Slot>& slot : read_slots(disk_, path_, unreadable)) {
     if (!slot) continue;
-    if (slot->header.version != kLayoutVersion) {
-      throw Error("{} has layout version {}, and this program knows only version {}", path_,
-                  slot->header.version, kLayoutVersion);
+    if (slot->header.version != kLayoutVersion && slot->header.version != kLayoutWithRemoval) {
+      throw Error("{} has layout version {}, and this program knows only up to {}", path_,
+                  slot->header.version, kLayoutWithRemoval);
     }
     if (slot->header.sequence > sequence_ && message.ParseFromString(slot->message)) {
       sequence_ = slot->header.sequence;
@@ -96,8 +96,8 @@ bool SlotFile::load(google::protobuf::MessageLite& message, Unreadable unreadabl
   return sequence_ > 0;
 }
 
-void SlotFile::save(const google::protobuf::MessageLite& message) {
-  const std::string slot = make_slot(sequence_ + 1, message.SerializeAsString());
+void SlotFile::save(const google::protobuf::MessageLite& message, uint32_t version) {
+  const std::string slot = make_slot(sequence_ + 1, version, message.SerializeAsString());
   if (sequence_ == 0) {
     disk_.write(path_, 0, slot + slot);
   } else {

@@ -13,6 +13,8 @@
 namespace laggard::store {
 
 inline constexpr uint32_t kLayoutVersion = 1;
+// That of a removed run's state. An earlier release would forget the removal, so it must not start.
+inline constexpr uint32_t kLayoutWithRemoval = 2;
 
 // What it means if the disk fails and neither slot is intact.
 enum class Unreadable { kThrows, kIsLost };
@@ -23,10 +25,10 @@ class SlotFile {
   SlotFile(Disk& disk, std::string folder, const std::string& name);
 
   // Reads the latest intact message, and returns whether there is one. Throws Error if the file was
-  // written in another version of the layout.
+  // written in a later version of the layout.
   bool load(google::protobuf::MessageLite& message, Unreadable unreadable = Unreadable::kThrows);
   // Returns once the message is synced.
-  void save(const google::protobuf::MessageLite& message);
+  void save(const google::protobuf::MessageLite& message, uint32_t version = kLayoutVersion);
   // Whether both slots are intact. May be called from any thread.
   bool is_whole() const;
 

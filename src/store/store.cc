@@ -37,11 +37,13 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
   for (const std::string& run : list_runs(disk)) {
     Replica& replica = replicas_.find_or_add(run);
     denials.contains(run) ? replica.leave_unread(denials.at(run)) : replica.load();
+    if (replica.is_being_removed()) replica.advance();
   }
 }
 
 void Store::on_written(Replica& replica) {
   notify(replica);
+  if (replica.state().has_removal()) segments_.drop_all(replica.name());
   membership_.expect_change(replica.led() && !replica.state().committed().ended());
   replicas_.note_change(replica);
   note_recovery();
@@ -59,12 +61,14 @@ bool Store::recovered() const {
 }
 
 std::string Store::why_it_takes_no_more() const {
-  const size_t runs = replicas_.totals().runs, names = replicas_.all().size();
-  if (runs >= kMaxRuns) return fmt::format("it holds {} runs and takes no more", runs);
+  const size_t runs = replicas_.totals().runs;
+  const size_t names = replicas_.all().size() - replicas_.totals().removed;
+  if (runs >= kMaxRuns)
+    return fmt::format("it holds {} runs and takes no more until some are removed", runs);
   if (names < kMaxNames) return {};
   return fmt::format(
-      "jobs that recorded nothing have reserved {} names, and it takes no more until their state "
-      "files, which have no log, are removed",
+      "jobs that recorded nothing have reserved {} names, and it takes no more until some are "
+      "removed with --force; they have a state file and no log",
       names - runs);
 }
 
@@ -135,9 +139,10 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   if (!is_run_name(run)) return;
   // All of a run's rows may have been sealed before its first record.
   if (ask.intent() == Ask::RESERVE && segments_.has_any(run)) ask.set_intent(Ask::LOOK);
+  if (ask.has_removal()) replicas_.find_or_add(run).remove(ask.removal());
   Replica* replica = replicas_.find(run);
   const bool only_looks = ask.intent() == Ask::LOOK || ask.intent() == Ask::CANVASS;
-  const bool changes = !only_looks || ask.chosen().records() > 0;
+  const bool changes = !only_looks || ask.chosen().records() > 0 || ask.has_removal();
   if (!replica && changes && why_it_takes_no_more().empty()) replica = &replicas_.find_or_add(run);
   const bool was_writing = replica && replica->writing();
   if (replica) {
@@ -167,6 +172,8 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
   const Replica* replica = replicas_.find(run);
   status.set_ready(ready(replica));
   status.set_cannot_write(!context_.disk_problem().empty());
+  const uint64_t left = kMaxRemovals - std::min(kMaxRemovals, replicas_.totals().removed);
+  status.set_removals_left(replica && !replica->denial().empty() ? 0 : left);
   if (replica) replica->describe(status);
   send(context_.io, to, message);
 }
@@ -191,6 +198,8 @@ void Store::on_joined() {
 // too.
 void Store::on_read(const net::Address& from, Read read) {
   Replica* replica = replicas_.find(read.run());
+  // That answers no question, but tells the reader why it gets nothing.
+  if (replica && replica->state().has_removal()) send_status(from, read.run(), /*serial=*/0);
   Mark wanted;
   wanted.set_origin(read.origin());
   if (!replica || read.offset() >= read.end() || replica->is_other_log(wanted) ||

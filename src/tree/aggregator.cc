@@ -115,6 +115,7 @@ void Aggregator::on_tick() {
   const net::Time now = io_.now();
   log_.set_patience(failure_timeout_.for_load(now));
   log_.on_tick();
+  if (run_is_removed() && !plan_.ended()) end_removed_run();
   link_gauge_.on_tick();
   follow_election();
   if (root_) {
@@ -138,6 +139,17 @@ void Aggregator::on_tick() {
   if (stopping_) follow_flush();
   if (root_ && now >= next_heartbeat()) send_heartbeats(/*may_relay=*/true);
   settle();
+}
+
+// No root can tell of that, so each aggregator that finds out tells all others and its agents.
+void Aggregator::end_removed_run() {
+  spdlog::error("the run '{}' was removed from the stores, so nothing more is saved", cluster_.run);
+  log_.resign();
+  follow_election();
+  wire::Plan fact;
+  fact.set_ended(true);
+  learn(fact);
+  tell_others({});
 }
 
 // While all is well, the root wakes for each heartbeat, and the others only for messages.

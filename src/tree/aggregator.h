@@ -37,6 +37,7 @@ class Aggregator : public net::Node, private Outbox {
   bool done() const override;
 
   bool is_root() const { return root_ != nullptr; }
+  bool run_is_removed() const { return log_.run_is_removed(); }
   std::vector<TileBuffer*> held_rows() { return nodes_.held_rows(); }
 
  protected:
@@ -83,6 +84,7 @@ class Aggregator : public net::Node, private Outbox {
   void check_clock();
   void restore_clock();
   void follow_election();
+  void end_removed_run();
   void root_has_gone();
   net::Time next_heartbeat() const;
   void send_heartbeats(bool may_relay);

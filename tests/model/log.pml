@@ -14,8 +14,14 @@
  * Forks, in worlds of one record. With FALSE_ALARM, store 1 believes that two disks were lost
  * when they were not. With RETURNING_DISK they truly were, before the model begins: store 0 then
  * restarts on its old disk, which has the lost record in the place of the one that the roots propose.
+ *
+ * With REMOVAL, someone removes the run at any time. A store that has removed it keeps its `log`
+ * only so that a restored disk can have it again.
  */
 
+#ifndef REMOVAL
+#define REMOVAL 0
+#endif
 #ifndef FALSE_ALARM
 #define FALSE_ALARM 0
 #endif
@@ -37,6 +43,9 @@ typedef Store {
   byte vote_value;
   byte knows[STORES]; /* Incarnations. */
   byte awaits;        /* A bit for each peer that it has yet to merge from. */
+#if REMOVAL
+  bit removed;
+#endif
 #if FORKS
   bit forked;     /* It knows that some store has voted since the loss. */
   bit has_loaded; /* It started with the record, and has yet to recover. */
@@ -57,6 +66,18 @@ byte promised_records; /* The most that a root has called saved or a reader has 
 
 hidden byte i, copies;
 
+#if REMOVAL
+bit removal_is_asked, removal_is_told;
+#define REMOVED(s) store[s].removed
+#else
+#define REMOVED(s) false
+#endif
+#ifdef NO_REFUSAL
+#define SERVES(s) true
+#else
+#define SERVES(s) (!REMOVED(s))
+#endif
+
 #if FORKS
 #define READY(s) (store[s].awaits == 0 && !store[s].has_loaded)
 #else
@@ -75,7 +96,12 @@ inline check() {
   }
   /* What was saved or shown is on two disks, but for one that is being refilled. */
   copies = 0;
-  for (i : 0 .. STORES - 1) { copies = copies + (HOLDS(i, promised_records) || i == lost) }
+  for (i : 0 .. STORES - 1) { copies = copies + (HOLDS(i, promised_records) || REMOVED(i) || i == lost) }
+#if REMOVAL
+  /* So is a removal that anyone was told of. */
+  assert(!removal_is_told ||
+         (REMOVED(0) || lost == 0) + (REMOVED(1) || lost == 1) + (REMOVED(2) || lost == 2) >= 2);
+#endif
   assert(copies >= 2)
 }
 
@@ -198,7 +224,7 @@ inline judge(s) {
 }
 #define MAY_COPY_FROM(peer) (!RETURNING_DISK || READY(peer))
 #else
-#define MAY_COPY_FROM(peer) true
+#define MAY_COPY_FROM(peer) (!REMOVED(peer))
 #endif
 
 inline merge(s, peer) {
@@ -213,12 +239,16 @@ inline merge(s, peer) {
 #if FORKS
   take_word(s, peer);
 #endif
+#if REMOVAL && !defined(NO_MERGED_REMOVAL)
+  store[s].removed = REMOVED(s) || REMOVED(peer);
+#endif
 #ifndef NO_MERGED_PROMISES
   store[s].promised = MAX(store[s].promised, store[peer].promised);
 #endif
 #ifndef NO_MERGED_RECORDS
   do
-  :: store[s].committed < store[peer].committed -> commit(s, store[peer].log[store[s].committed])
+  :: store[s].committed < store[peer].committed && !REMOVED(peer) ->
+     commit(s, store[peer].log[store[s].committed])
   :: else -> break
   od;
 #endif
@@ -252,6 +282,9 @@ inline hear_peer(s, peer) {
 /* Goes back to any earlier state, down to that of an empty disk. */
 inline lose_disk(s) {
   lost = s;
+#if REMOVAL
+  if :: store[s].removed = false :: skip fi;
+#endif
   do :: store[s].promised > 0 -> store[s].promised-- :: break od;
   do
   :: store[s].committed > 0 -> store[s].committed--; store[s].log[store[s].committed] = 0
@@ -312,6 +345,10 @@ end:
      }
   :: hear_peer(_pid, (_pid + 1) % STORES)
   :: hear_peer(_pid, (_pid + 2) % STORES)
+#if REMOVAL
+  /* From whoever has asked, from a reader or from a peer, and also while it recovers. */
+  :: d_step { removal_is_asked && !REMOVED(_pid) -> store[_pid].removed = true }
+#endif
 #if FORKS
   :: judge(_pid)
 #endif
@@ -340,9 +377,9 @@ end:
   if SECOND(0, holds, take, alone, then) SECOND(1, holds, take, alone, then) \
      SECOND(2, holds, take, alone, then) fi
 
-#define ANY(s) true
+#define ANY(s) SERVES(s)
 #define NOTHING(s) skip
-#define HAS_BASE(s) HOLDS(s, base)
+#define HAS_BASE(s) (SERVES(s) && HOLDS(s, base))
 
 #ifndef NO_TWO_PROMISES
 #define NO_TWO_PROMISES false
@@ -356,6 +393,9 @@ end:
 #ifndef NO_TWO_ANSWERS
 #define NO_TWO_ANSWERS false
 #endif
+#ifndef NO_TWO_REMOVALS
+#define NO_TWO_REMOVALS false
+#endif
 #ifndef NO_WRITE_BACK
 #define NO_WRITE_BACK false
 #endif
@@ -363,7 +403,7 @@ end:
 /* ---- Roots ---- */
 
 #define TERM (_pid - STORES + 1)
-#define HAS_PROMISED(s) (store[s].promised == TERM)
+#define HAS_PROMISED(s) (SERVES(s) && store[s].promised == TERM)
 #ifdef NO_REWRITE
 #define HAS_VOTED(s) (store[s].committed == base && store[s].vote_value == PROPOSED(TERM, base))
 #else
@@ -420,7 +460,7 @@ active [TERMS] proctype Root() {
 #define take_mark(s) base = MAX(base, store[s].committed)
 
 inline report_shown() {
-  assert(base >= owed);
+  assert(base >= owed); /* After a removal, it owes more than there is, and so must show nothing. */
   report_saved();
   base = 0;
   owed = 0
@@ -429,8 +469,27 @@ inline report_shown() {
 active [READERS] proctype Reader() {
   byte first, seen[STORES], base, owed;
   do
+#if REMOVAL
+  :: owed = (removal_is_told -> RECORDS + 1 : promised_records);
+#else
   :: owed = promised_records;
+#endif
      TWO(ANY, take_mark, NO_TWO_ANSWERS, skip);
      TWO(HAS_BASE, NOTHING, NO_WRITE_BACK, report_shown())
   od
 }
+
+/* ---- Whoever removes the run, or reads that it is removed. ---- */
+
+#if REMOVAL
+inline report_removed() {
+  removal_is_told = true;
+  check()
+}
+
+active proctype Remover() {
+  byte first, seen[STORES];
+  removal_is_asked = true;
+  TWO(REMOVED, NOTHING, NO_TWO_REMOVALS, report_removed())
+}
+#endif

@@ -19,6 +19,8 @@ WORLDS = {
     "three_terms": dict(TERMS=3, RECORDS=1, RESTARTS=1, READERS=0),
     "false_alarm": dict(TERMS=1, RECORDS=1, RESTARTS=2, READERS=0, FALSE_ALARM=1),
     "returning_disk": dict(TERMS=2, RECORDS=1, RESTARTS=1, READERS=0, RETURNING_DISK=1),
+    "removal": dict(TERMS=1, RECORDS=1, RESTARTS=1, READERS=1, REMOVAL=1),
+    "removal_and_two_restarts": dict(TERMS=1, RECORDS=1, RESTARTS=2, READERS=0, REMOVAL=1),
 }
 
 # Each rule, and a world in which its absence shows.
@@ -45,6 +47,9 @@ RULES = {
     "WAIT_FOR_A_TAKER": "returning_disk",
     "OFFER": "returning_disk",
     "END_OF_COPY": "returning_disk",
+    "TWO_REMOVALS": "removal",
+    "MERGED_REMOVAL": "removal",
+    "REFUSAL": "removal",
 }
 
 

@@ -13,7 +13,7 @@ laggard_test(simulation_test
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
                      held_copies_test.cc only_copies_test.cc outages_test.cc slow_links_test.cc
                      ways_to_a_trace_test.cc
-                     gone_hosts_test.cc
+                     gone_hosts_test.cc removal_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.
@@ -49,16 +49,10 @@ add_test(NAME simulation.segments_seed_57009034 COMMAND simulation --segments --
 add_test(NAME simulation.segments_seed_71004351 COMMAND simulation --segments --seed 71004351)
 add_test(NAME simulation.segments_seed_55008187 COMMAND simulation --segments --seed 55008187)
 add_test(NAME simulation.rough_seed_562204149 COMMAND simulation --rough --seed 562204149)
-foreach(seed 20437 20662 20695 897100357 897100414 897200395)
+foreach(seed 10330 10834 11204 20437 20662 20695 30031 40408 41155 41391 41824 2001049 2001811 2002234 3000437
+             4002247 4002394 897100042 897100357 897100414 897200395)
   add_test(NAME simulation.rebooted_seed_${seed} COMMAND simulation --rebooted --seed ${seed})
 endforeach()
-# Open bugs, in journal/lost-hosts.md. Each passes only while it fails in that way.
-if(NOT LAGGARD_SANITIZE)
-  add_test(NAME simulation.open_rebooted_seed_11204 COMMAND simulation --rebooted --seed 11204)
-  set_tests_properties(simulation.open_rebooted_seed_11204 PROPERTIES PASS_REGULAR_EXPRESSION "long after its host")
-  add_test(NAME simulation.open_rebooted_seed_40408 COMMAND simulation --rebooted --seed 40408)
-  set_tests_properties(simulation.open_rebooted_seed_40408 PROPERTIES PASS_REGULAR_EXPRESSION "does not end")
-endif()
 add_test(NAME simulation.segments_seed_873000133 COMMAND simulation --segments --seed 873000133)
 add_test(NAME simulation.segments_seed_873100213 COMMAND simulation --segments --seed 873100213)
 add_test(NAME simulation.segments_seed_873200857 COMMAND simulation --segments --seed 873200857)

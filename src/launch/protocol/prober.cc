@@ -119,6 +119,7 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
   // A stale replacement can wake up and retire its successor, which then answers at each restart.
   const bool holds_place = launch_.assignment().stores(status.index()).address() == from;
   if (!launch_.lasting_stores() && holds_place && stores_.address(status.index()) != from) return;
+  is_removed_ |= status.state().has_removal();
   const store::Mark& committed = status.state().committed();
   roles_[from] = {std::nullopt, status.ready(), committed.ended(), status.ready() && !status.led()};
   awaited_.erase(from);

@@ -49,7 +49,7 @@ class Prober {
   // Only once two stores hold the end, since until then a reader may miss it.
   bool run_has_ended() const { return stores_with_end_.count() >= 2 && end_.is_own(); }
   bool run_was_ended_by_another() const {
-    return stores_with_end_.count() >= 2 && end_.is_foreign();
+    return is_removed_ || (stores_with_end_.count() >= 2 && end_.is_foreign());
   }
   // Two of them answer, and say that no root leads the run.
   bool stores_lack_a_root() const;
@@ -97,6 +97,7 @@ class Prober {
   net::Time committed_at_;
   std::bitset<kStores> stores_with_end_;
   std::string store_problem_;
+  bool is_removed_ = false;
   bool flushes_ = false;
   std::map<std::string, std::pair<tree::wire::Gone, net::Time>> gone_;  // By host, and since when.
 };

@@ -50,10 +50,11 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
   }
   const tree::wire::Status* root = prober.root();
   if (assignment.lost_its_log()) {
-    return {{"saving",
-             {"saving has stopped: the run was closed on the stores, or another has its name; rows "
-              "wait in the rings",
-              ""}}};
+    return {
+        {"saving",
+         {"saving has stopped: the run was closed on the stores, or removed, or another has its "
+          "name; rows wait in the rings",
+          ""}}};
   }
   if (!root || root->saving_ms() * 1ms > 2 * kProbe) {
     std::string why = root ? "the stores take no record" : "no aggregator has two stores";
