@@ -216,8 +216,12 @@ bool Aggregator::done() const {
          left <= kStopPatience - 2 * kTimeToNoticeDeath;
 }
 
+// On a slow link, the copies of all that it holds would keep it from becoming the next root.
 std::vector<RankRange> Aggregator::missed_ranks() const {
-  if (stopping_ || misses_root()) return {{0, kMaxRanks}};
+  const bool spares_link = election_.was_slow_as_root(io_.now()) ||
+                           (std::ranges::count(plan_.wire().slow(), index_) > 0 &&
+                            io_.now() < heartbeat_due_at_ + kExclusion);
+  if (stopping_ || (misses_root() && !spares_link)) return {{0, kMaxRanks}};
   std::vector<RankRange> ranks;
   for (const format::RankRange& range : missed_.ranges())
     ranks.push_back({range.first(), range.count()});

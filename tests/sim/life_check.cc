@@ -1,6 +1,7 @@
 #include "sim/life_check.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace laggard::sim {
 namespace {
@@ -66,24 +67,27 @@ Time Evidence::end_of_loss(const Host& host) const {
 }
 
 bool Evidence::was_in_reach(const Host& host, uint64_t own_step) const {
-  const auto first_end_of = [&](uint64_t step, bool on_host) {
-    Time first = Time::max();
-    for (const Process& process : processes()) {
-      if ((&host_of(process) == &host) == on_host && step < process.steps.size())
-        first = std::min(first, process.clock.time_at(process.steps[step].end_ns));
-    }
-    return first;
+  const auto end_of = [](const Process& process, uint64_t steps) {
+    return steps == 0 ? 0.0L : process.steps[steps - 1].ended_at / 1.0s;
   };
-  uint64_t recorded = 0;
-  for (const uint32_t rank : host.ranks)
-    recorded = std::max(recorded, processes()[rank].steps.size());
-  if (own_step < recorded) return true;
-  const Time others_end = first_end_of(own_step, false);
-  if (others_end == Time::max() || recorded == 0) return others_end <= end_of_loss(host);
-  const Time own_last = first_end_of(recorded - 1, true);
-  const Time others_last = first_end_of(recorded - 1, false);
-  const auto pace = std::min(own_last / 1.0s / (others_last / 1.0s), 1.0L);
-  return (own_last + pace * (others_end - others_last)) / 1.0s <= end_of_loss(host) / 1.0s;
+  // Of the ranks on or off that host which have ended so many steps.
+  const auto least = [&](bool on_host, uint64_t steps, const auto& measure) {
+    auto found = std::numeric_limits<long double>::infinity();
+    for (const Process& process : processes()) {
+      if ((&host_of(process) == &host) == on_host && steps <= process.steps.size())
+        found = std::min(found, measure(process, steps));
+    }
+    return found;
+  };
+  const auto length_of = [&](const Process& process, uint64_t steps) {
+    return end_of(process, steps) - end_of(process, steps - 1);
+  };
+  uint64_t steps = 0;
+  for (const uint32_t rank : host.ranks) steps = std::max(steps, processes()[rank].steps.size());
+  long double at = least(true, steps, end_of);
+  const long double pace = steps == 0 ? 1 : std::min(at / least(false, steps, end_of), 1.0L);
+  while (steps <= own_step) at += pace * least(false, ++steps, length_of);
+  return at <= end_of_loss(host) / 1.0s;
 }
 
 bool names(const query::Gap& gap, uint32_t rank) {

@@ -94,6 +94,7 @@ class RowLifeCheck final : public LifeCheck {
           host.is_proven_gone() && (step >= process.steps.size() || may_be_lost(process, step));
       // Gaps that follow each other are joined, and may name a rank that hangs too.
       require(first_ended == Time::max() || first_ended <= evidence_.end_of_loss(host) ||
+                  evidence_.was_in_reach(host, step) ||
                   (gap.cause == Cause::MISSING && evidence_.application.has_ends_without_proof()),
               "step {} is a gap long after its host was proven gone", step);
     }

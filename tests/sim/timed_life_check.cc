@@ -117,7 +117,12 @@ class TimedLifeCheck final : public LifeCheck {
         std::ranges::any_of(processes_, [](const Process& each) { return !each.steps.empty(); });
     const bool keeps_steps = std::ranges::any_of(
         processes_, [](const Process& each) { return each.part.windows == Windows::kSteps; });
-    require(!has_ticks_ || !has_steps || !has_equal_steps() || evidence_.faults.moved_clocks,
+    // Beside a rank that hangs no step is whole, so a lost host's last rows are the standby's.
+    const bool needs_standby =
+        std::ranges::count(processes_, State::kHung, &Process::state) > 0 &&
+        std::ranges::any_of(evidence_.application.hosts(), &Host::is_proven_gone);
+    require(!has_ticks_ || !has_steps || !has_equal_steps() || evidence_.faults.moved_clocks ||
+                needs_standby,
             "equal steps were cut by the clock");
     require(has_steps || !has_own_steps_ || keeps_steps, "steps came from nowhere");
   }

@@ -212,6 +212,7 @@ void TileRanks::hear_agent(const wire::Rows& rows, net::Time now) {
   for (const wire::Rows::Batch& batch : rows.batches()) {
     latest.end_step =
         std::max(latest.end_step, batch.state() == wire::Rows::RUNNING ? kNever : batch.recorded());
+    if (rows.pace().keeps_steps()) latest.may_keep_steps.push_back(batch.rank());
   }
   // The agent may have spoken before it found its first rank's ring.
   for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
@@ -414,6 +415,11 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
     wire::Pace pace = news.pace;
     const bool is_silent = now - news.heard_at > kSilence;
     if (is_silent) pace.clear_released();
+    // A segment may be kept long after its ranks have departed, and must not forbid others ticks.
+    const auto has_departed = [&](uint32_t one) {
+      return !ranks_.contains(one) || processes_[one - ranks_.first].listed == Listed::kGone;
+    };
+    if (std::ranges::all_of(news.may_keep_steps, has_departed)) pace.clear_keeps_steps();
     if (!is_silent || news.end_step > released_) join_pace(*progress.mutable_pace(), pace);
     join_own_time(*progress.mutable_agents(), news.own_time);
   }

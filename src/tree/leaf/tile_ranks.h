@@ -52,6 +52,7 @@ class TileRanks {
     wire::OwnTime own_time;
     net::Time heard_at;
     uint64_t end_step = 0;  // Once the steps below are settled, its last word says nothing more.
+    std::vector<uint32_t> may_keep_steps{};  // Its ranks, if the pace says that one of them does.
   };
 
   HeardProcess* claim(const wire::Rows::Batch& batch,

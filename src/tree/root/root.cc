@@ -708,7 +708,11 @@ void Root::take_progress(const wire::Progress& progress) {
         run_);
     told_of_other_launch_ = true;
   }
-  clock_.observe(foreign ? no_progress({0, header_->ranks()}) : progress, io_.now());
+  wire::Progress news = foreign ? no_progress({0, header_->ranks()}) : progress;
+  // Without the roll, a leaf cannot tell whether a rank that keeps its steps has departed.
+  if (leaves_know_roll()) some_keep_steps_ = news.pace().keeps_steps();
+  if (!some_keep_steps_ && news.has_pace()) news.mutable_pace()->clear_keeps_steps();
+  clock_.observe(news, io_.now());
   if (!lookout_ || foreign || plan_.ended() || !known_.clock().is_started(io_.now())) return;
   const net::Time calendar(known_.clock().ns_at(io_.now()) - kRunClockOriginNs);
   lookout_->review(progress, clock_.schedule().by_clock(), io_.now(), calendar / 1ms);

@@ -159,6 +159,7 @@ class Root : public std::enable_shared_from_this<Root> {
   bool appending_ = false;
   bool follows_lost_steps_ = false;  // No step has been saved since their gap.
   bool told_of_other_launch_ = false;
+  bool some_keep_steps_ = true;  // By the last progress of leaves that knew the roll.
   std::optional<format::Gap> last_gap_;
 
   std::shared_ptr<BlockJob> job_;
