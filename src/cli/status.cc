@@ -266,10 +266,12 @@ int show(const Flags& flags) {
   // Scripts ask again and again, which must not keep a large run from resting.
   using News = tree::RootContact::News;
   const News news = flags.check || flags.prometheus ? News::kAsKnown : News::kFresh;
-  auto root = std::async(std::launch::async, [&]() -> std::optional<tree::wire::Message> {
+  std::optional<tree::RootContact> contact;
+  const auto ask_root = [&]() -> std::optional<tree::wire::Message> {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
-    return tree::RootContact(cluster).ask(news);
-  });
+    return (contact ? *contact : contact.emplace(cluster)).ask(news);
+  };
+  auto root = std::async(std::launch::async, ask_root);
   const store::Health found = store::check_health(
       cluster, store::Look::kThorough,
       cluster.run.empty() ? store::Runs::all() : store::Runs::named(cluster.run));
@@ -282,7 +284,11 @@ int show(const Flags& flags) {
   } else if (found.run(cluster.run).records == 0 && has_whole_trace(cluster)) {
     add_written_run(status, cluster);
   } else {
-    add_run(status, cluster, found.run(cluster.run), root.get());
+    // The stores know of a root. A first connection over a full link can take seconds.
+    const store::RunListing& listed = found.run(cluster.run);
+    std::optional<tree::wire::Message> answer = root.get();
+    if (!answer && listed.has_root && !listed.ended) answer = ask_root();
+    add_run(status, cluster, listed, answer);
   }
   const int verdict = add_open_alerts(status);
   status.json["can_save"] = status.can_save;

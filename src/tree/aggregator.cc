@@ -57,7 +57,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
                             std::string_view bytes) {
   notice_pause();
   if (service == net::Service::kEcho) {
-    link_gauge_.on_echo(from, bytes);
+    if (link_gauge_.on_echo(from, bytes)) failure_timeout_.note_full_link(io_.now());
   } else if (service == net::Service::kStore) {
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();

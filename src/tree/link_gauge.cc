@@ -10,7 +10,9 @@
 namespace laggard::tree {
 namespace {
 
-// Each echo is twice as large as the last, so that a record never waits long behind one.
+// Each echo is twice as large as the last, until one takes so long. The stores' answers to the root
+// wait behind it.
+constexpr net::Time kLongestEcho = 2 * kLate;
 constexpr size_t kFirstEchoBytes = size_t{4} << 10;
 constexpr size_t kLargestEchoBytes = size_t{1} << 20;
 constexpr net::Time kLongestTry = 2s;
@@ -46,7 +48,7 @@ void LinkGauge::begin_try() {
   was_paused_ = false;
   awaited_.clear();
   for (const net::Address& store : cluster_.stores) {
-    if (!share_a_host(store, cluster_.aggregators[index_])) send_to(store, kFirstEchoBytes);
+    if (!share_a_host(store, cluster_.aggregators[index_])) send_to(store, kFirstEchoBytes, false);
   }
   due_at_ = net::kNoDeadline;
   if (awaited_.empty()) return;
@@ -55,17 +57,23 @@ void LinkGauge::begin_try() {
   received_before_ = io_.received_bytes();
 }
 
-void LinkGauge::send_to(const net::Address& store, size_t bytes) {
-  awaited_[store] = bytes;
+void LinkGauge::send_to(const net::Address& store, size_t bytes, bool follows_late_one) {
+  awaited_[store] = {bytes, io_.now(), follows_late_one};
   io_.send(store, net::Service::kEcho, std::make_shared<const std::string>(bytes, mark_));
 }
 
-void LinkGauge::on_echo(const net::Address& from, std::string_view bytes) {
+// A cut or a pause makes one echo late, and a full link one after another.
+bool LinkGauge::on_echo(const net::Address& from, std::string_view bytes) {
   const auto awaited = awaited_.find(from);
-  if (!began_at_ || awaited == awaited_.end() || awaited->second != bytes.size() ||
+  if (!began_at_ || awaited == awaited_.end() || awaited->second.bytes != bytes.size() ||
       bytes.front() != mark_)
-    return;
-  has_enough() ? end_try() : send_to(from, std::min(2 * bytes.size(), kLargestEchoBytes));
+    return false;
+  const net::Time took = io_.now() - awaited->second.sent_at;
+  const bool is_late = took >= kLate && !was_paused_;
+  const bool is_full = is_late && awaited->second.follows_late_one;
+  const size_t next_bytes = took < kLongestEcho ? 2 * bytes.size() : bytes.size();
+  has_enough() ? end_try() : send_to(from, std::min(next_bytes, kLargestEchoBytes), is_late);
+  return is_full;
 }
 
 // As much as an ample link carries in a second.

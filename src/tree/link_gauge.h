@@ -22,7 +22,8 @@ class LinkGauge {
 
   // With each heartbeat. The question is empty unless the root has one.
   void hear(const wire::LinkQuestion& question);
-  void on_echo(const net::Address& from, std::string_view bytes);
+  // Returns whether the way to that store and back has shown itself to be full.
+  bool on_echo(const net::Address& from, std::string_view bytes);
   void on_tick();
   net::Time idle_until() const { return due_at_; }
   // This process did not run, so a low rate says nothing against its link.
@@ -32,8 +33,14 @@ class LinkGauge {
   std::optional<wire::LinkRate> answer() const;
 
  private:
+  struct Echo {
+    size_t bytes = 0;
+    net::Time sent_at{};
+    bool follows_late_one = false;
+  };
+
   void begin_try();
-  void send_to(const net::Address& store, size_t bytes);
+  void send_to(const net::Address& store, size_t bytes, bool follows_late_one);
   bool has_enough() const;
   void end_try();
 
@@ -52,8 +59,8 @@ class LinkGauge {
   // Of the present try.
   std::optional<net::Time> began_at_;
   uint64_t received_before_ = 0;
-  std::map<net::Address, size_t> awaited_;  // The size of each store's next echo.
-  char mark_ = 0;                           // Every byte that it sends.
+  std::map<net::Address, Echo> awaited_;  // Each store's next.
+  char mark_ = 0;                         // Every byte that it sends.
   bool was_paused_ = false;
 };
 

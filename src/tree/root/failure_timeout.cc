@@ -38,6 +38,8 @@ void FailureTimeout::note_delay(net::Time delay, net::Time now) {
   adopt(std::min(kHeartbeat + kSafetyFactor * delay, ceiling_), now);
 }
 
+void FailureTimeout::note_full_link(net::Time now) { adopt(kLongestForLoad, now); }
+
 void FailureTimeout::adopt(net::Time for_load, net::Time now) {
   if (for_load <= this->for_load(now)) return;
   stretched_ = std::min(for_load, kLongestForLoad);

@@ -15,6 +15,9 @@ class FailureTimeout {
   void note(Plan::Change change, net::Time now);
   // A heartbeat, a reply to one, or this process's own wake-up came so much later than was due.
   void note_delay(net::Time delay, net::Time now);
+  // This host's link is full. It then loses packets, and TCP leaves single connections silent for
+  // seconds while it sends them again.
+  void note_full_link(net::Time now);
   // Takes on the root's for_load(), since the root sees the delays of all.
   void adopt(net::Time for_load, net::Time now);
 
