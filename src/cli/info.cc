@@ -143,6 +143,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
                           query::tails_text({.tails = trace.hang_note()}));
   if (!trace.whereabouts().empty()) line("At the end", query::whereabouts_text(trace));
   line("Values", bounds_text(trace));
+  if (const int64_t unit_ns = facts["unit_ns"]; unit_ns > 1)
+    line("Unit", fmt::format("the longer times are multiples of {} ns", unit_ns));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {
     line("On stores", size_text(facts["bytes_on_all_stores"]) + " in all");

@@ -56,6 +56,8 @@ class Source {
   void read_count(size_t count, uint64_t step, RankRange ranks, std::span<int64_t> line) const;
 
   std::vector<CountSource> counts;
+  // About how long a step of the run that it stands for takes. Zero if that is unknown.
+  int64_t step_ns = 0;
   // Each rank's number in the user's file. Empty if they are the same.
   std::vector<uint32_t> ranks_in_file;
   query::Hosts hosts;  // Empty unless the user's files name them.

@@ -8,6 +8,7 @@
 #include "query/alerts.h"
 #include "query/endings.h"
 #include "query/origins.h"
+#include "query/time_unit.h"
 #include "query/whereabouts.h"
 
 namespace laggard::query {
@@ -207,6 +208,7 @@ Json describe_trace(const Trace& trace) {
       {"window_error", header.window_error_ppm() / 1e6},
       {"region_error", share_or_null(held_region_ppm(trace))},
       {"asked_region_error", share_or_null(header.region_error_ppm())},
+      {"unit_ns", time_unit_ns(trace)},
       {"bytes", trace.stored_bytes()},
       {"budget_bytes", header.budget_bytes()},
       {"budget_exhausted", trace.exhausted()},

@@ -246,8 +246,29 @@ TEST_F(TickTest, ACountThatPassesItsLimitInMergedStepsLeavesTheirTimes) {
   EXPECT_THAT(rows[0].ns, ElementsAre(kMs, 0, kMaxStepNs + 1));
 }
 
+TEST_F(TickTest, RoundedStepsStillMakeWholeTicksThatLoseLessThanAUnit) {
+  constexpr int64_t kSteps = 12, kStepNs = 3'000'004'321;
+  options_.max_regions = 2;
+  open_ring(1 << 20);
+  for (int step = 0; step < kSteps; ++step) {
+    recorder_->begin(0, false);
+    now_ns += kStepNs;
+    recorder_->end(0);
+    recorder_->step(false);
+  }
+  recorder_->finish();
+  EXPECT_EQ(read_rows(*ring_cut_by({})).back().ns.at(0) % 10'000, 0);
+  int64_t total_ns = 0;
+  for (const TestRow& row : read_rows(*ring_cut_by(ticks(kUsualTickLevel)))) {
+    ASSERT_EQ(row.header.lack, Lack::kNone);
+    ASSERT_GE(row.ns.at(0), 0);
+    total_ns += row.ns.at(0);
+  }
+  EXPECT_NEAR(total_ns, kSteps * kStepNs, 10'000);
+}
+
 TEST_F(TickTest, TheMostRegionsLastThroughTwoMinutesOfTenStepsASecond) {
-  options_ = {.grows = true, .most_growth = UINT32_MAX};
+  options_ = {.grows = true, .most_growth = UINT32_MAX, .rounds_times = false};
   open_ring(UINT32_MAX);
   for (uint32_t region = 2; region < kMaxRegions; ++region) {
     recorder_->make_room();

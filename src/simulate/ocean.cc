@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <boost/interprocess/anonymous_shared_memory.hpp>
+#include <cmath>
 #include <numeric>
 
 #include "model/vectorised.h"
@@ -15,12 +16,12 @@ namespace {
 enum class Stream { kWork, kLatency, kRegrid, kOutput };
 
 constexpr uint32_t kPhases = 4;
-constexpr uint32_t kPhaseRegions = kWorkRegions / kPhases;
-constexpr uint32_t kFirstHalo = kWorkRegions;
+// These are counted from the last work region on.
+constexpr uint32_t kFirstHalo = 0;
 constexpr uint32_t kAllreduce = kFirstHalo + kPhases;
 constexpr uint32_t kRegrid = kAllreduce + 1;
 constexpr uint32_t kOutput = kRegrid + 1;
-constexpr uint32_t kRegions = kOutput + 2;  // The last is never entered.
+constexpr uint32_t kOthers = kOutput + 2;  // The last is never entered.
 
 // Ranks lie on a ring, and exchange halos with those 1 and 32 places away. A delay therefore
 // reaches this far within a step.
@@ -39,24 +40,29 @@ constexpr uint32_t kLinesAtOnce = 4;
 struct Stretch {
   Work work;
   // The regions after those of `work`, for each rank.
-  std::array<std::vector<float>, kRegions - kWorkRegions> others;
+  std::array<std::vector<float>, kOthers> others;
   std::vector<float> phase_work;  // For each rank and phase.
   std::vector<float> arrivals;
   std::vector<float> clocks;
 
-  float* line(uint32_t region) { return others[region - kWorkRegions].data(); }
+  float* line(uint32_t region) { return others[region].data(); }
 };
 
-LAGGARD_VECTORISED void sum_phases(std::span<const int32_t> ns, float* __restrict sums) {
-  for (size_t i = 0; i < ns.size() / kPhaseRegions; ++i) {
-    int32_t sum = 0;  // In units of 2 ns, so that it cannot overflow.
-    for (size_t region = 0; region < kPhaseRegions; ++region)
-      sum += ns[i * kPhaseRegions + region] >> 1;
-    sums[i] = 2 * static_cast<float>(sum);
-  }
+LAGGARD_VECTORISED void sum_phases(std::span<const int32_t> ns, size_t regions,
+                                   float* __restrict sums) {
+  const auto sum_runs_of = [&](size_t count) __attribute__((always_inline)) {
+    for (size_t i = 0; i < ns.size() / count; ++i) {
+      int32_t sum = 0;  // In units of 2 ns, so that it cannot overflow.
+      for (size_t region = 0; region < count; ++region) sum += ns[i * count + region] >> 1;
+      sums[i] = 2 * static_cast<float>(sum);
+    }
+  };
+  // A known number makes it several times as fast.
+  regions == kUsualWorkRegions ? sum_runs_of(kUsualWorkRegions / kPhases)
+                               : sum_runs_of(regions / kPhases);
 }
 
-LAGGARD_VECTORISED void run_phase(uint32_t phase, Draws latency, Stretch& stretch) {
+LAGGARD_VECTORISED void run_phase(uint32_t phase, Draws latency, float scale, Stretch& stretch) {
   const size_t count = stretch.clocks.size();
   const uint32_t* const ranks = stretch.work.ranks.data();
   float* __restrict const arrivals = stretch.arrivals.data();
@@ -71,26 +77,27 @@ LAGGARD_VECTORISED void run_phase(uint32_t phase, Draws latency, Stretch& stretc
     clocks[i] = std::max(arrivals[i], std::max(near, far));
   }
   for (size_t i = kFarNeighbour; i < count - kFarNeighbour; ++i) {
-    clocks[i] += 4e5F * latency.log_normal(ranks[i], 0.2F);
+    clocks[i] += scale * 4e5F * latency.log_normal(ranks[i], 0.2F);
     waits[i] = clocks[i] - arrivals[i];
   }
 }
 
-LAGGARD_VECTORISED void run_allreduce(float finish, Draws latency, RankRange ranks,
+LAGGARD_VECTORISED void run_allreduce(float finish, Draws latency, float scale, RankRange ranks,
                                       Stretch& stretch) {
   const float* __restrict const clocks = stretch.clocks.data() + kReach;
   float* __restrict const waits = stretch.line(kAllreduce) + kReach;
   for (size_t i = 0; i < ranks.count; ++i) {
     waits[i] = std::max(finish - clocks[i], 0.0F) +
-               2e5F * latency.log_normal(ranks.first + static_cast<uint32_t>(i), 0.2F);
+               scale * 2e5F * latency.log_normal(ranks.first + static_cast<uint32_t>(i), 0.2F);
   }
 }
 
 LAGGARD_VECTORISED void write_rows(Stretch& stretch, size_t ranks, int64_t* __restrict rows) {
-  for (size_t i = kReach; i < kReach + ranks; ++i, rows += kRegions) {
-    std::copy_n(stretch.work.of(i).data(), kWorkRegions, rows);
-    for (uint32_t region = kWorkRegions; region < kRegions; ++region) {
-      rows[region] = static_cast<int64_t>(stretch.line(region)[i]);
+  const size_t work_regions = stretch.work.regions;
+  for (size_t i = kReach; i < kReach + ranks; ++i, rows += work_regions + kOthers) {
+    std::copy_n(stretch.work.of(i).data(), work_regions, rows);
+    for (uint32_t region = 0; region < kOthers; ++region) {
+      rows[work_regions + region] = static_cast<int64_t>(stretch.line(region)[i]);
     }
   }
 }
@@ -102,26 +109,29 @@ void write_lines(Stretch& stretch, size_t ranks, const Source::TakeLine& take) {
   thread_local std::vector<int64_t> room;
   room.resize(kLinesAtOnce * stride);
   int64_t* const lines = room.data();
-  for (uint32_t first = 0; first < kWorkRegions; first += kLinesAtOnce) {
+  const size_t work_regions = stretch.work.regions;
+  for (uint32_t first = 0; first < work_regions; first += kLinesAtOnce) {
     const int32_t* const ns = stretch.work.of(kReach).data() + first;
     for (size_t i = 0; i < ranks; ++i) {
-      for (size_t k = 0; k < kLinesAtOnce; ++k) lines[k * stride + i] = ns[i * kWorkRegions + k];
+      for (size_t k = 0; k < kLinesAtOnce; ++k) lines[k * stride + i] = ns[i * work_regions + k];
     }
     for (size_t k = 0; k < kLinesAtOnce; ++k) take(first + k, {lines + k * stride, ranks});
   }
-  for (uint32_t region = kWorkRegions; region < kRegions; ++region) {
+  for (uint32_t region = 0; region < kOthers; ++region) {
     const float* const ns = stretch.line(region) + kReach;
     for (size_t i = 0; i < ranks; ++i) lines[i] = static_cast<int64_t>(ns[i]);
-    take(region, {lines, ranks});
+    take(work_regions + region, {lines, ranks});
   }
 }
 
 class Ocean : public Pattern {
  public:
   Ocean(const OceanModel& model, const HostLayout& hosts, uint64_t steps, uint64_t seed)
-      : Pattern(steps, hosts.ranks(), ocean_regions()),
+      : Pattern(steps, hosts.ranks(), ocean_regions(model.work_regions)),
+        scale_(model.time_scale),
         draws_(seed),
         work_(model, hosts, draws_.branch(Stream::kWork)) {
+    step_ns = std::llround(1e3 * model.time_scale) * 1'000'000;
     counts.push_back({"cells", UINT32_MAX, std::bind_front(&OceanWork::count_cells, &work_)});
   }
 
@@ -142,8 +152,8 @@ class Ocean : public Pattern {
   Stretch& run_step(uint64_t step, RankRange ranks) const {
     thread_local Stretch stretch;
     run_phases(step, ranks, stretch);
-    run_allreduce(finish_of(step), latency(step, kPhases), ranks, stretch);
-    for (uint32_t region = kRegrid; region < kRegions; ++region) {
+    run_allreduce(finish_of(step), latency(step, kPhases), scale_, ranks, stretch);
+    for (uint32_t region = kRegrid; region < kOthers; ++region) {
       std::fill_n(stretch.line(region) + kReach, ranks.count, 0.0F);
     }
     if (work_.regrids_at(step)) add_regrid(step, ranks, stretch);
@@ -165,12 +175,12 @@ class Ocean : public Pattern {
     }
     work_.compute(step, stretch.work);
     stretch.phase_work.resize(count * kPhases);
-    sum_phases(stretch.work.ns, stretch.phase_work.data());
+    sum_phases(stretch.work.ns, stretch.work.regions, stretch.phase_work.data());
     stretch.clocks.assign(count, 0);
     stretch.arrivals.resize(count);
     for (std::vector<float>& line : stretch.others) line.resize(count);
     for (uint32_t phase = 0; phase < kPhases; ++phase) {
-      run_phase(phase, latency(step, phase), stretch);
+      run_phase(phase, latency(step, phase), scale_, stretch);
     }
   }
 
@@ -202,8 +212,8 @@ class Ocean : public Pattern {
   void add_regrid(uint64_t step, RankRange ranks, Stretch& stretch) const {
     const Draws noise = draws_.branch(Stream::kRegrid).branch(step);
     for (size_t i = 0; i < ranks.count; ++i) {
-      stretch.line(kRegrid)[kReach + i] =
-          6e7F * stretch.work.loads[0][kReach + i] * noise.log_normal(ranks.first + i, 0.05F);
+      stretch.line(kRegrid)[kReach + i] = scale_ * 6e7F * stretch.work.loads[0][kReach + i] *
+                                          noise.log_normal(ranks.first + i, 0.05F);
     }
   }
 
@@ -211,7 +221,7 @@ class Ocean : public Pattern {
     const Draws noise = draws_.branch(Stream::kOutput).branch(step);
     for (size_t i = 0; i < ranks.count; ++i) {
       if ((ranks.first + i) % kRanksPerWriter != 0) continue;
-      stretch.line(kOutput)[kReach + i] = 1.5e8F * noise.log_normal(ranks.first + i, 0.3F);
+      stretch.line(kOutput)[kReach + i] = scale_ * 1.5e8F * noise.log_normal(ranks.first + i, 0.3F);
     }
   }
 
@@ -220,6 +230,7 @@ class Ocean : public Pattern {
     float ns;
   };
 
+  float scale_;
   Draws draws_;
   OceanWork work_;
   // Shared with forks, so that only the first process to reach a step looks for its end.
@@ -229,8 +240,8 @@ class Ocean : public Pattern {
 
 }  // namespace
 
-std::vector<Region> ocean_regions() {
-  constexpr std::array<const char*, kRegions> kNames = {
+std::vector<Region> ocean_regions(uint32_t work_regions) {
+  constexpr std::array<const char*, kUsualWorkRegions + kOthers> kNames = {
       "density",        "pressure",    "coriolis",      "momentum_flux", "viscosity",
       "wind_stress",    "bottom_drag", "velocity",      "free_surface",  "tides",
       "barotropic",     "wetting",     "divergence",    "vertical_flow", "time_filter",
@@ -240,9 +251,14 @@ std::vector<Region> ocean_regions() {
       "error_estimate", "flag_cells",  "halo_momentum", "halo_surface",  "halo_tracers",
       "halo_ice",       "allreduce",   "regrid",        "output",        "checkpoint"};
   std::vector<Region> named;
-  for (uint32_t region = 0; region < kRegions; ++region) {
-    const bool waits = region >= kFirstHalo && region <= kAllreduce;
-    named.push_back({kNames[region], waits ? RegionKind::kWait : RegionKind::kWork});
+  for (uint32_t region = 0; region < work_regions; ++region) {
+    named.push_back({kNames[region % kUsualWorkRegions]});
+    if (region >= kUsualWorkRegions)
+      named.back().name += {'_', static_cast<char>('a' + region / kUsualWorkRegions)};
+  }
+  for (uint32_t region = 0; region < kOthers; ++region) {
+    named.push_back({kNames[kUsualWorkRegions + region],
+                     region <= kAllreduce ? RegionKind::kWait : RegionKind::kWork});
   }
   return named;
 }

@@ -8,6 +8,8 @@ namespace laggard::simulate {
 // What makes some ranks slower than their share of the mesh explains.
 enum class Burden { kNone, kHotspots, kFront, kSlowHost, kDrift };
 
+inline constexpr uint32_t kUsualWorkRegions = 32;
+
 struct OceanModel {
   float spread = 0.12F;       // Standard deviation of log(cells on a rank).
   float smooth_share = 0.7F;  // The share of that variance which follows rank order.
@@ -19,6 +21,9 @@ struct OceanModel {
   float straggler_rate = 0.25F;  // The chance that a step has a straggler.
   uint32_t straggler_every = 0;  // If set, they come at this interval in the largest region.
   Burden burden = Burden::kNone;
+  // Of all times but the system's delays, which come as often in a second. At 1, a step takes 1 s.
+  float time_scale = 1;
+  uint32_t work_regions = kUsualWorkRegions;  // A multiple of four.
 };
 
 }  // namespace laggard::simulate

@@ -39,9 +39,6 @@ constexpr float kDriftHalfSteps = 500;
 constexpr uint32_t kFirstRegularStragglerStep = 10;
 constexpr uint32_t kMaxSuspects = 256;
 
-// Three times slower for at most 200 ms.
-int32_t straggler_excess_ns(int32_t usual_ns) { return 2 * std::min(usual_ns, 200'000'000 / 3); }
-
 LAGGARD_VECTORISED void compute_loads(const float* __restrict field, float spread,
                                       std::span<const uint32_t> ranks, float* __restrict loads) {
   for (size_t i = 0; i < ranks.size(); ++i) {
@@ -66,19 +63,21 @@ LAGGARD_VECTORISED void compute_paces(Draws draws, uint64_t step, float rank_noi
 }
 
 LAGGARD_VECTORISED void compute_regions(Draws draws, uint64_t step, float region_noise,
-                                        OceanWork::Costs costs, Work& work) {
+                                        const OceanWork::Costs& costs, Work& work) {
   const Draws quirks = draws.branch(Stream::kOwnPace);  // The same in every step.
   const Draws noise = draws.branch(Stream::kRegionNoise).branch(step);
   const size_t count = work.ranks.size();
+  const uint32_t regions = work.regions;
+  const float *const of_cell = costs[0].data(), *const of_face = costs[1].data(),
+                     *const of_ice = costs[2].data();
   for (size_t i = 0; i < count; ++i) {
     const float cells = work.paces[i] * work.loads[0][i];
     const float faces = work.paces[i] * work.loads[1][i];
     const float ice = work.paces[i] * work.loads[2][i];
-    const uint32_t first_draw = work.ranks[i] * kWorkRegions;
+    const uint32_t first_draw = work.ranks[i] * regions;
     int32_t* const ns = work.of(i).data();
-    for (uint32_t region = 0; region < kWorkRegions; ++region) {
-      const float usual =
-          cells * costs[0][region] + faces * costs[1][region] + ice * costs[2][region];
+    for (uint32_t region = 0; region < regions; ++region) {
+      const float usual = cells * of_cell[region] + faces * of_face[region] + ice * of_ice[region];
       const float x = 0.01F * quirks.triangular(first_draw + region) +
                       region_noise * noise.normal(first_draw + region);
       ns[region] = static_cast<int32_t>(usual * (1 + x * (1 + 0.5F * x)));  // exp(x) for small x.
@@ -102,22 +101,29 @@ OceanWork::OceanWork(const OceanModel& model, const HostLayout& hosts, Draws dra
   choose_burdened(hosts);
 }
 
+// Three times slower, for at most 200 ms of a step of a second.
+int32_t OceanWork::straggler_excess_ns(int32_t usual_ns) const {
+  return 2 * std::min(usual_ns, static_cast<int32_t>(200e6 / 3 * model_.time_scale));
+}
+
 // Shares follow Zipf's law in a random order, and each splits among the causes by a Dirichlet draw.
 void OceanWork::choose_costs() {
   const Draws draws = draws_.branch(Stream::kCosts);
+  shares_.resize(model_.work_regions);
+  costs_.fill(shares_);
   float total = 0;
-  for (uint32_t region = 0; region < kWorkRegions; ++region) {
+  for (uint32_t region = 0; region < model_.work_regions; ++region) {
     total += shares_[region] = 1.0F / static_cast<float>(region + 1);
     std::swap(shares_[region], shares_[draws.below(region, region + 1)]);
   }
-  std::mt19937 engine(draws.bits(kWorkRegions));
+  std::mt19937 engine(draws.bits(model_.work_regions));
   using Gamma = boost::random::gamma_distribution<>;  // The standard one differs between libraries.
-  for (uint32_t region = 0; region < kWorkRegions; ++region) {
+  for (uint32_t region = 0; region < model_.work_regions; ++region) {
     shares_[region] /= total;
     const std::array mix = {Gamma(3.0)(engine), Gamma(0.7)(engine), Gamma(0.4)(engine)};
     for (size_t cause = 0; cause < kCauses; ++cause) {
-      costs_[cause][region] =
-          static_cast<float>(kWorkNs * shares_[region] * mix[cause] / (mix[0] + mix[1] + mix[2]));
+      costs_[cause][region] = static_cast<float>(kWorkNs * model_.time_scale * shares_[region] *
+                                                 mix[cause] / (mix[0] + mix[1] + mix[2]));
     }
   }
 }
@@ -186,7 +192,8 @@ std::optional<OceanWork::Straggler> OceanWork::straggler(uint64_t step) const {
   }
   if (!draws.chance(1, model_.straggler_rate)) return std::nullopt;
   float left = draws.uniform(2);
-  for (; chosen.region + 1 < kWorkRegions && left > shares_[chosen.region]; ++chosen.region) {
+  for (; chosen.region + 1 < model_.work_regions && left > shares_[chosen.region];
+       ++chosen.region) {
     left -= shares_[chosen.region];
   }
   return chosen;
@@ -196,12 +203,13 @@ std::optional<OceanWork::Straggler> OceanWork::straggler(uint64_t step) const {
 void OceanWork::add_delays(uint64_t step, Work& work) const {
   const Draws draws = draws_.branch(Stream::kDelays).branch(step);
   work.delayed.resize(work.ranks.size());
-  mark_delayed(draws, kWorkRegions * model_.delay_rate, work.ranks, work.delayed.data());
+  mark_delayed(draws, kUsualWorkRegions * model_.time_scale * model_.delay_rate, work.ranks,
+               work.delayed.data());
   for_each_marked(work.delayed, [&](size_t i) {
     const uint32_t draw = 3 * work.ranks[i];
     const float delay_ms =
         std::min(portable_exp(-portable_log(draws.uniform(draw + 1)) / 1.5F), 50.0F);
-    work.of(i)[draws.below(draw + 2, kWorkRegions)] += static_cast<int32_t>(1e6F * delay_ms);
+    work.of(i)[draws.below(draw + 2, model_.work_regions)] += static_cast<int32_t>(1e6F * delay_ms);
   });
 }
 
@@ -220,7 +228,8 @@ void OceanWork::compute_without_straggler(uint64_t step, Work& work) const {
   }
   work.paces.resize(count);
   compute_paces(draws_, step, model_.rank_noise, work.ranks, work.paces.data());
-  work.ns.resize(count * kWorkRegions);
+  work.regions = model_.work_regions;
+  work.ns.resize(count * work.regions);
   compute_regions(draws_, step, model_.region_noise, costs_, work);
   add_delays(step, work);
 }

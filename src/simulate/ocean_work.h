@@ -16,18 +16,17 @@
 
 namespace laggard::simulate {
 
-inline constexpr uint32_t kWorkRegions = 32;
-
 // One step's work for a list of ranks.
 struct Work {
   std::vector<uint32_t> ranks;
   std::array<std::vector<float>, kCauses> loads;
   std::vector<float> paces;  // Common to all regions of a rank. Larger is slower.
+  uint32_t regions = 0;
   std::vector<int32_t> ns;
   std::vector<uint8_t> delayed;
 
   // The regions of ranks[i].
-  std::span<int32_t> of(size_t i) { return {&ns[i * kWorkRegions], kWorkRegions}; }
+  std::span<int32_t> of(size_t i) { return {&ns[i * regions], regions}; }
 };
 
 class OceanWork {
@@ -44,7 +43,7 @@ class OceanWork {
   void list_planted(uint64_t steps, const std::function<void(const PlantedEvent&)>& take) const;
 
   // Nanoseconds in each region for a unit of each cause.
-  using Costs = std::array<std::array<float, kWorkRegions>, kCauses>;
+  using Costs = std::array<std::vector<float>, kCauses>;
 
  private:
   struct Straggler {
@@ -52,6 +51,7 @@ class OceanWork {
     uint32_t region;
   };
 
+  int32_t straggler_excess_ns(int32_t usual_ns) const;
   void choose_costs();
   void choose_burdened(const HostLayout& hosts);
   std::shared_ptr<const Mesh> mesh_at(uint64_t step) const;
@@ -66,7 +66,7 @@ class OceanWork {
   Draws draws_;
   Meshes meshes_;
   Costs costs_{};
-  std::array<float, kWorkRegions> shares_{};  // Of all work. They add up to one.
+  std::vector<float> shares_;  // Of all work. They add up to one.
   std::vector<uint32_t> burdened_;
   std::vector<float> excess_;  // For each rank if any is burdened: its extra work, relative.
 };

@@ -16,11 +16,13 @@ constexpr OceanModel balanced(Burden burden) {
   return {.spread = 0.02F, .straggler_rate = 0, .burden = burden};
 }
 
-constexpr std::array<PatternKind, 10> kKinds = {{
+constexpr std::array<PatternKind, 11> kKinds = {{
     {"tidewater", "an adaptive mesh: 1.5% noise, a regrid every 20 steps, 3x stragglers",
      OceanModel{}},
     {"quiet", "0.3% noise, a regrid every 100 steps",
      OceanModel{.regrid_every = 100, .region_noise = 0.003F, .rank_noise = 0.001F}},
+    {"fast", "tidewater with 100 regions on its one mesh, and steps of 0.1 s",
+     OceanModel{.time_scale = 0.1F, .work_regions = 92}},
     {"knapsack", "no locality in rank order, a reshuffle every 10 steps",
      OceanModel{.smooth_share = 0, .regrid_every = 10, .regrid_keeps = 0.3F}},
     {"hotspots", "200 ranks with up to three times the work",
@@ -39,7 +41,9 @@ constexpr std::array<PatternKind, 10> kKinds = {{
 class Incompressible : public Pattern {
  public:
   Incompressible(uint32_t ranks, uint64_t steps, uint64_t seed)
-      : Pattern(steps, ranks, ocean_regions()), draws_(seed) {}
+      : Pattern(steps, ranks, ocean_regions()), draws_(seed) {
+    step_ns = 1'000'000'000;
+  }
 
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
     const Draws draws = draws_.branch(step);
@@ -57,9 +61,11 @@ class Layered : public Pattern {
       : Pattern(layers[0]->steps(), layers[0]->ranks(), layers[0]->regions()),
         layers_(std::move(layers)) {
     counts = layers_[0]->counts;
+    step_ns = layers_[0]->step_ns;
     for (size_t added = 0; regions_.size() < regions; ++added) {
-      const std::string& name = regions_[added % kWorkRegions].name;
-      regions_.push_back({fmt::format("{}_{}", name, added / kWorkRegions + 2), RegionKind::kWork});
+      const std::string& name = regions_[added % kUsualWorkRegions].name;
+      regions_.push_back(
+          {fmt::format("{}_{}", name, added / kUsualWorkRegions + 2), RegionKind::kWork});
     }
   }
 
@@ -96,7 +102,7 @@ class Layered : public Pattern {
  private:
   // Of the regions that a layer fills.
   size_t first_of(size_t layer) const {
-    return layer == 0 ? 0 : layers_[0]->regions().size() + (layer - 1) * kWorkRegions;
+    return layer == 0 ? 0 : layers_[0]->regions().size() + (layer - 1) * kUsualWorkRegions;
   }
   size_t width_of(size_t layer) const {
     return std::min(first_of(layer + 1), regions_.size()) - first_of(layer);
@@ -122,9 +128,9 @@ std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& h
   std::vector<std::unique_ptr<Pattern>> layers;
   layers.push_back(make_pattern(name, hosts, steps, seed));
   const size_t own = layers[0]->regions().size();
+  if (regions == 0 || regions == own) return std::move(layers[0]);
   if (regions < own) throw Error("a pattern has at least {} regions, not {}", own, regions);
-  if (regions == own) return std::move(layers[0]);
-  for (size_t filled = own; filled < regions; filled += kWorkRegions)
+  for (size_t filled = own; filled < regions; filled += kUsualWorkRegions)
     layers.push_back(make_pattern(name, hosts, steps, seed + layers.size()));
   return std::make_unique<Layered>(std::move(layers), regions);
 }

@@ -46,8 +46,8 @@ std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& h
                                       uint64_t steps, uint64_t seed);
 
 // The same run with so many regions, as if more of its code had timers. The added ones are work,
-// with the values that the work regions have under the following seeds. Throws Error for fewer
-// regions than the pattern's own.
+// with the values that the work regions have under the following seeds. Zero stands for the
+// pattern's own number, and fewer than that throw Error.
 std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
                                       uint64_t steps, uint64_t seed, size_t regions);
 

@@ -9,6 +9,7 @@
 #include "format/record.h"
 #include "model/error.h"
 #include "simulate/random.h"
+#include "simulate/rounded.h"
 
 namespace laggard::simulate {
 namespace {
@@ -22,7 +23,7 @@ std::unique_ptr<Pattern> pattern(std::string_view name, uint32_t ranks, uint64_t
 }
 
 std::vector<int64_t> rows_of(const Source& source, uint64_t step, RankRange ranks) {
-  std::vector<int64_t> rows(ranks.count * kRegions, -1);
+  std::vector<int64_t> rows(ranks.count * source.regions().size(), -1);
   source.read(step, ranks, rows);
   return rows;
 }
@@ -65,9 +66,10 @@ TEST(Pattern, LinesHoldTheValuesOfRows) {
     const auto source = pattern(kind.name, 700);
     const RankRange ranks = {100, 333};
     for (const uint64_t step : {7, 10, 30}) {
-      std::vector<int64_t> rows(ranks.count * kRegions, -2);
+      const size_t regions = source->regions().size();
+      std::vector<int64_t> rows(ranks.count * regions, -2);
       source->read_lines(step, ranks, [&](size_t region, std::span<const int64_t> line) {
-        for (size_t i = 0; i < line.size(); ++i) rows.at(i * kRegions + region) = line[i];
+        for (size_t i = 0; i < line.size(); ++i) rows.at(i * regions + region) = line[i];
       });
       EXPECT_EQ(rows, rows_of(*source, step, ranks)) << kind.name;
     }
@@ -79,6 +81,7 @@ TEST(Pattern, AnyRankRangeAloneInAnyOrderGivesTheSameValues) {
     for (const uint32_t ranks : {1, 7, 1500}) {
       const auto whole = pattern(kind.name, ranks);
       const auto part = pattern(kind.name, ranks);
+      const size_t regions = whole->regions().size();
       for (uint64_t step = 0; step < 1400; step += 9) rows_of(*whole, step, {0, 1});
       for (const uint64_t step : {1390, 7, 30, 700, 0}) {
         const std::vector<int64_t> all = rows_of(*whole, step, {0, ranks});
@@ -88,7 +91,7 @@ TEST(Pattern, AnyRankRangeAloneInAnyOrderGivesTheSameValues) {
              {RankRange{0, 1}, {ranks / 2, ranks / 3 + 1}, {ranks - 1, 1}}) {
           EXPECT_TRUE(std::ranges::equal(
               rows_of(*part, step, range),
-              std::span(all).subspan(range.first * kRegions, range.count * kRegions)))
+              std::span(all).subspan(range.first * regions, range.count * regions)))
               << kind.name << ", " << ranks << " ranks, step " << step << ", from " << range.first;
         }
       }
@@ -98,14 +101,37 @@ TEST(Pattern, AnyRankRangeAloneInAnyOrderGivesTheSameValues) {
 
 // A trace that was played on one machine is checked on another.
 TEST(Pattern, ValuesAreTheSameWithEveryCompilerAndProcessor) {
-  std::string bytes;
+  std::string earlier_bytes, fast_bytes;
   for (const PatternKind& kind : pattern_kinds()) {
+    std::string& bytes = kind.name == "fast" ? fast_bytes : earlier_bytes;
     for (const uint64_t step : {0, 30, 107}) {
       const std::vector<int64_t> rows = rows_of(*pattern(kind.name, 600), step, {0, 600});
       bytes.append(reinterpret_cast<const char*>(rows.data()), rows.size() * sizeof(int64_t));
     }
   }
-  EXPECT_EQ(format::checksum(bytes), 14743072176366131339U);
+  EXPECT_EQ(format::checksum(earlier_bytes), 14743072176366131339U);
+  EXPECT_EQ(format::checksum(fast_bytes), 10915630177831318989U);
+}
+
+TEST(Pattern, FastHasAHundredRegionsThatFillATenthOfASecond) {
+  const auto source = pattern("fast", 1024);
+  ASSERT_EQ(source->regions().size(), 100);
+  const std::vector<int64_t> row = rows_of(*source, 3, {5, 1});
+  EXPECT_NEAR(std::reduce(row.begin(), row.end()), 1e8, 2.5e7);
+}
+
+TEST(Pattern, InTheRecordersUnitsNoTimeIsOffByMoreThanItsUnit) {
+  const auto exact = pattern("tidewater", 300);
+  const auto rounded = in_recorders_units(pattern("tidewater", 300));
+  const RankRange ranks = {100, 200};
+  const std::vector<int64_t> truth = rows_of(*exact, 7, ranks), rows = rows_of(*rounded, 7, ranks);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    ASSERT_LE(std::abs(rows[i] - truth[i]), std::min<int64_t>(truth[i] / 256, 10'000));
+    ASSERT_TRUE(truth[i] < 2'560'000 || rows[i] % 10'000 == 0);
+  }
+  rounded->read_lines(7, ranks, [&](size_t region, std::span<const int64_t> line) {
+    for (size_t i = 0; i < line.size(); ++i) ASSERT_EQ(line[i], rows[i * kRegions + region]);
+  });
 }
 
 TEST(Pattern, SeedsDiffer) {

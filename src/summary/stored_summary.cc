@@ -5,6 +5,7 @@
 #include <memory>
 #include <numeric>
 
+#include "model/time_unit.h"
 #include "summary/list_coder.h"
 #include "summary/stalls.h"
 #include "summary/summary.h"
@@ -33,8 +34,9 @@ std::optional<Tally> continued(Tally tally, uint64_t steps, uint64_t next_steps)
 
 // One region's tallies, or those of total work.
 struct Column {
-  int64_t unit_ns = 1;  // Divides all its values, as a coarse timer's tick does.
-  bool huge = false;    // Its sums may pass 64 bits.
+  int64_t unit_ns = 1;      // Divides all its listed values, as a coarse timer's tick does.
+  int64_t sum_unit_ns = 1;  // Divides that and its sums. The recorder rounds small values less.
+  bool huge = false;        // Its sums may pass 64 bits.
   uint8_t empty_history = 0;
   std::array<BitModel, 8> empty;
   ListCoder lists;
@@ -119,22 +121,35 @@ class SummaryCoder {
   }
 
   void code_column_head(const Tallies& tallies, size_t index, Column& column) {
-    int64_t unit = 0;
+    int64_t unit = 0, sum_unit = 0;
     for (size_t plane = 0; Coder::kWrites && plane < tallies.planes(); ++plane) {
       const Tally& tally = tallies.at(plane, index);
       column.huge |= tally.sum_ns >> 63 != 0;
       if (unit == 1) continue;
-      unit = std::gcd(unit, static_cast<int64_t>(tally.sum_ns & INT64_MAX));
+      sum_unit = std::gcd(sum_unit, static_cast<int64_t>(tally.sum_ns & INT64_MAX));
       for (const RankValue& entry : tally.slowest()) unit = std::gcd(unit, entry.ns);
     }
     column.huge = coder_.bit(huge_, column.huge);
     if (column.huge) return;
-    if (coder_.bit(new_unit_, unit != 0 && unit != last_unit_)) {
-      const uint64_t coded = code_number(coder_, unit_, unit);
-      require_sound(coded >= 1 && coded <= kMaxTallyNs);
-      last_unit_ = static_cast<int64_t>(coded);
-    }
+    sum_unit = std::gcd(sum_unit, unit);
+    // Any other divisor of a few values is chance, and not worth its bytes.
+    if (unit != 0 && unit != unit_within(unit)) unit = sum_unit;
+    if (coder_.bit(new_unit_, unit != 0 && (unit != last_unit_ || sum_unit != last_sum_unit_)))
+      code_units(unit, sum_unit);
     column.unit_ns = last_unit_;
+    column.sum_unit_ns = last_sum_unit_;
+  }
+
+  // Since format 5, a zero says that the lists have a multiple of the sums' unit.
+  void code_units(uint64_t unit, uint64_t sum_unit) {
+    uint64_t finer = code_number(coder_, unit_, unit == sum_unit ? unit : 0), times = 1;
+    if (finer == 0) {
+      finer = code_number(coder_, unit_, sum_unit);
+      times = code_number(coder_, unit_, Coder::kWrites ? unit / sum_unit : 0);
+    }
+    require_sound(finer >= 1 && times >= 1 && finer <= kMaxTallyNs / times);
+    last_sum_unit_ = static_cast<int64_t>(finer);
+    last_unit_ = static_cast<int64_t>(finer * times);
   }
 
   void code_tally(Column& column, Tally& tally, bool sum_known) {
@@ -156,8 +171,9 @@ class SummaryCoder {
     const uint64_t unlisted = shape_.tiling.ranks - listed_;
     const int64_t floor_ns = tally.slowest().back().ns;
     if (unlisted == 0 || floor_ns == 0) return 0;
-    const __int128 given = Coder::kWrites ? (tally.sum_ns - listed_sum(tally)) / column.unit_ns : 0;
-    const uint64_t floor = floor_ns / column.unit_ns;
+    const __int128 given =
+        Coder::kWrites ? (tally.sum_ns - listed_sum(tally)) / column.sum_unit_ns : 0;
+    const uint64_t floor = floor_ns / column.sum_unit_ns;
     auto rest = static_cast<uint64_t>(given);
     if (column.started) {
       const std::array expected = {column.rest, column.rest + (floor - column.floor) * unlisted};
@@ -176,7 +192,7 @@ class SummaryCoder {
     const __int128 high = column.huge ? coder_.bits(static_cast<uint64_t>(given >> 64), 20) : 0;
     const __int128 coded = high << 64 | rest;
     require_sound(coded <= __int128{floor} * unlisted);
-    return coded * column.unit_ns;
+    return coded * column.sum_unit_ns;
   }
 
   // With ten ranks or fewer the regions' lists hold every value.
@@ -263,6 +279,7 @@ class SummaryCoder {
   BitModel new_unit_;
   NumberModel unit_;
   int64_t last_unit_ = 1;
+  int64_t last_sum_unit_ = 1;
   NumberModel first_rest_;
   SignedModel rest_;
 

@@ -184,6 +184,25 @@ TEST(Summary, CoarseTimersCostLess) {
   EXPECT_LE(bytes_of_lists(ns), bytes_of_lists(ticks) + 8);
 }
 
+TEST(Summary, ListsCostAsLittleIfOnlyTheLongerTimesAreRounded) {
+  const BlockShape shape = shape_for(100, 1);
+  Grid ns = random_steps(shape, 1'000'000'000, 1);
+  const auto bytes = [&] {
+    Summary summary = summarize(shape, ns);
+    summary.stalls.clear();
+    const std::string stored = encode_summary(shape, summary);
+    EXPECT_TRUE(decode_summary(shape, stored) == summary);
+    return stored.size();
+  };
+  const size_t exact_bytes = bytes();
+  for (size_t line = 0; line < ns.windows() * ns.regions(); ++line) {
+    for (int64_t& value : ns.line(line / ns.regions(), line % ns.regions()))
+      value -= value < 100'000'000 ? 0 : value % 10'000;
+  }
+  // Each of the regions' 120 listed values has 13 bits less.
+  EXPECT_LE(bytes(), exact_bytes - 160);
+}
+
 void expect_sound(const BlockShape& shape, const Summary& summary) {
   for (size_t plane = 0; plane < summary.windows.planes(); ++plane) {
     for (size_t column = 0; column <= shape.regions.size(); ++column) {

@@ -99,6 +99,7 @@ void Process::start(int64_t largest_ns) {
   options.is_handle = !scenario_.is_timed();
   options.windows = options.is_handle ? Windows::kSteps : part.windows;
   options.patient = scenario_.patient;
+  options.rounds_times = false;
   const RingShape shape = shape_for(options, UINT32_MAX);
   const auto memory =
       std::make_shared<std::vector<RingHeader>>(ring_file_bytes(shape) / sizeof(RingHeader) + 1);

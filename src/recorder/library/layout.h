@@ -272,7 +272,7 @@ struct Account {
   int64_t added_ns;
   uint16_t parent;
   bool was_begun_too_deep;  // Only for the recorder, as is the next.
-  uint32_t count_mark;
+  uint32_t count_mark;      // A region keeps its Remainders here, which never read as a mark.
 };
 
 // The time outside all regions comes first, so that it lies in the first page too.

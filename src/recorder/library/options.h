@@ -42,6 +42,8 @@ struct Options {
   // real program. See journal/recorder-rules.md.
   bool patient = false;
   bool is_handle = false;
+  // Off only for the simulation, whose checker matches each time to the nanosecond.
+  bool rounds_times = true;
   // For a host whose counter is unsteady though its kernel trusts it. A pair of calls then takes
   // 83 ns, not 29. See journal/recorder-clock.md.
   bool avoids_cycle_counter = false;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "recorder/library/own_places.h"
+#include "recorder/library/remainders.h"
 #include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
 
@@ -28,13 +29,14 @@ constexpr int64_t kNsForACopy = 200'000;
 }  // namespace
 
 PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
-                         const int64_t& label)
+                         const int64_t& label, bool rounds_times)
     : ring_(ring),
       open_(ring->open),
       regions_(regions),
       label_(label),
       accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
       far_marks_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).far_marks)),
+      rounds_times_(rounds_times),
       clock_(clock),
       counted_before_(
           part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)) {
@@ -243,6 +245,19 @@ bool PieceWriter::complete_last_call(uint16_t region) {
   return ends_step;
 }
 
+// Ticks are shares of pieces, so no unit would last in them.
+[[gnu::always_inline]] inline void PieceWriter::round_open(TickRate rate, PieceHeader& piece) {
+  const uint32_t step_unit_ns =
+      !rounds_times_ || clock_cuts() ? 1 : unit_of_step(start_.lengths.usual_ns);
+  is_rounding_ = step_unit_ns > 1;
+  if (!is_rounding_) return;
+  for_each_open(std::min(regions_.size(), kNearRegions), [&](size_t region, Account& open) {
+    if (!is_rounded(region, open)) return;
+    const int64_t ns = Remainders::round(open, rate.to_ns(open.ticks), step_unit_ns);
+    if (region == piece.still_region) piece.still_ns = std::min(piece.still_ns, ns);
+  });
+}
+
 LAGGARD_PUBLISHES bool PieceWriter::append_open(const PieceHeader& piece, TickRate rate,
                                                 bool for_tick) {
   const uint32_t regions = regions_.size();
@@ -258,8 +273,10 @@ LAGGARD_PUBLISHES bool PieceWriter::append_open(const PieceHeader& piece, TickRa
         regions, [&](size_t region, const Account& open) __attribute__((always_inline)) {
           until_ticks += open.ticks;
           added_ns += open.added_ns;
-          take(region,
-               static_cast<int64_t>(static_cast<uint64_t>(open.added_ns) + rate.to_ns(open.ticks)));
+          const int64_t timed_ns =
+              rate.to_ns(open.ticks) +
+              (is_rounded(region, open) ? Remainders::of(open).change_ns() : 0);
+          take(region, static_cast<int64_t>(static_cast<uint64_t>(open.added_ns) + timed_ns));
         });
     return static_cast<int64_t>(until_ticks) == open_.last_ticks &&
            static_cast<int64_t>(added_ns) == open_.added_ns;
@@ -288,6 +305,8 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.begins_step = start_.begins_step != 0;
   piece.is_overdue = open_.is_overdue != 0;
   piece.ends_step = ends_step && !merged;
+
+  round_open(rate, piece);
 
   underway_.ends_step = ends_step;
   underway_.head = ring_.head();

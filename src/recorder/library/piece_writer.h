@@ -19,7 +19,7 @@ class PieceWriter {
  public:
   // The ring's header must be set up. `label` is that of the step in progress, at any time.
   PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
-              const int64_t& label);
+              const int64_t& label, bool rounds_times);
 
   const RingWriter& ring() const { return ring_; }
   RingWriter& ring() { return ring_; }
@@ -161,6 +161,12 @@ class PieceWriter {
   void close_after_step();
   void add_accounts_to(AfterStep& after, int64_t sign) const;
   void publish(Reason reason, Still still, Lack lack);
+  // Time that the program gave stays as it is. So does that of far regions, to bound a call's time.
+  bool is_rounded(size_t region, const Account& open) const {
+    return is_rounding_ && region < kNearRegions && open.ticks > 0 && open.added_ns == 0 &&
+           !open.is_count();
+  }
+  void round_open(TickRate rate, PieceHeader& piece);
   // False if a stray write has hit the accounts, or a value is out of range.
   [[nodiscard]] bool append_open(const PieceHeader& piece, TickRate rate, bool for_tick);
   int64_t take_drift();
@@ -188,6 +194,8 @@ class PieceWriter {
   uint64_t added_before_ns_ = 0;
   laggard_loan* loan_ = nullptr;
   bool has_counted_ = false;  // In any of those pieces.
+  bool rounds_times_;
+  bool is_rounding_ = false;  // The piece that is being published.
 
   Clock clock_;
   TickRate usual_rate_;

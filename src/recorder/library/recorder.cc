@@ -89,7 +89,7 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
       taken_growth_(first_growth_bytes(ring->shape, options)),
       sum_steps_(options.sum_steps),
       // NOLINTNEXTLINE(clang-analyzer-optin.cplusplus.UninitializedObject): the ring is all zero.
-      pieces_(ring, regions_, clock, row_label_) {}
+      pieces_(ring, regions_, clock, row_label_, options.rounds_times) {}
 
 // Without the memory a name is refused, or the ring lasts through a shorter outage.
 LAGGARD_NAMES void Recorder::make_room() {
