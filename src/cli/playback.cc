@@ -92,7 +92,7 @@ void Playback::add_to(CLI::App& app) {
                  : "The run had N hosts, with its ranks in order [the file's hosts, or none]");
   app.add_flag("--uneven", uneven_, "Give hosts very different numbers of ranks");
   add_number(app, "--ring-rows", 2, 1'000'000, options_.ring_rows,
-             "Rows in each ring [192, or if paced up to 1024]");
+             "Rows in each ring [192 to 512, or if paced up to 1024]");
   add_value(app, "--rank-range", "A-B", rank_range_,
             "Play only these ranks, into a running cluster");
   add_value(app, "--host", "NAME", options_.host, "The host of that range [this machine's name]")

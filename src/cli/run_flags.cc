@@ -32,8 +32,8 @@ void add_run_flags(CLI::App& app, tree::RunSettings& settings) {
   add_value(app, "--region-error", "SHARE", settings.region_error_ppm,
             "Largest error, of the region's maximum, while the budget allows [10%]")
       ->transform(share_in_ppm(1e6, "a share from 0.0001% to 100%, such as 0.05 or 5%"));
-  add_number(app, "--block-steps", 1, kBlockSteps, settings.block_steps,
-             "Steps coded together; fewer are saved sooner and take more room [64]");
+  add_number(app, "--block-steps", 1, kMaxBlockWindows, settings.block_steps,
+             "Steps coded together; fewer are saved sooner and take more room [64 to 256]");
   add_number(app, "--block-seconds", 1, kYearSeconds, settings.block_seconds,
              "Save a shorter block after this long [120]");
   add_number(app, "--deadline-seconds", 1, kYearSeconds, settings.deadline_seconds,

@@ -144,6 +144,14 @@ TEST_P(AwkwardGrids, KeepEveryPromiseInAnyShape) {
   }
 }
 
+TEST_P(AwkwardGrids, KeepEveryPromiseInLongBlocks) {
+  for (const size_t windows : {size_t{65}, size_t{191}, size_t{kMaxBlockWindows}}) {
+    const BlockShape shape = shape_of({70, 64, 2}, windows, 3, 1);
+    for (const Mode mode : kModes)
+      expect_promises(TestBlock(shape, std::bind_front(GetParam().value, windows), mode));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Codec, AwkwardGrids, testing::ValuesIn(kAwkward),
                          [](const auto& info) { return info.param.name; });
 
@@ -165,6 +173,16 @@ TEST(Codec, StoresAStencilCodeInAFractionOfABitAValue) {
                         Stencil(1500, 64, 1, 10'000));
   expect_promises(block);
   EXPECT_LT(8.0 * block.bytes() / (1500 * 64 * Stencil::kRegions), 0.15);
+}
+
+TEST(Codec, StoresALongBlockInFewerBytesAStep) {
+  const auto bytes_a_step = [](size_t windows) {
+    const TestBlock block(shape_of({600, 1024, 16}, windows, Stencil::kRegions, Stencil::kWaits),
+                          Stencil(600, windows, 1, 10'000));
+    expect_promises(block);
+    return 1.0 * block.bytes() / windows;
+  };
+  EXPECT_LT(bytes_a_step(kMaxBlockWindows), 0.95 * bytes_a_step(kBlockSteps));
 }
 
 TEST(Codec, StoresACoarseTimersTicksExactlyInAboutTheirEntropy) {

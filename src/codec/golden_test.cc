@@ -20,6 +20,10 @@ constexpr uint64_t kStepwiseChecksums[] = {4141571358669271848U, 670819685567014
                                            422089272186684518U,  5246162576007899640U,
                                            2052057683512099435U, 6521741476860801655U};
 
+constexpr const char* kLongPath = LAGGARD_SOURCE_DIR "/src/codec/golden_long.bin";
+constexpr uint64_t kLongChecksums[] = {334073901440312704U, 7628565821803070211U,
+                                       5219161212636549696U};
+
 // Six work regions and two waits, each of which takes another way through the codec.
 int64_t medley(size_t window, size_t region, uint32_t rank) {
   const int64_t load = 1000 + draw(900, window / 9, rank / 3);
@@ -65,6 +69,23 @@ std::vector<TestBlock> stepwise_blocks() {
     return draw(draw(2, window) ? kMaxStepNs : 9, window, region, rank);
   };
   blocks.emplace_back(shape_of({30, 1024, 2}, 20, 3, 1), leaps, Mode::kStepwise);
+  return blocks;
+}
+
+std::vector<TestBlock> long_blocks() {
+  std::vector<TestBlock> blocks;
+  blocks.emplace_back(
+      shape_of({100, 1024, 2}, kMaxBlockWindows, Stencil::kRegions, Stencil::kWaits),
+      Stencil(100, kMaxBlockWindows, 7, 5'000), Mode::kWavelet);
+  // One era, whose ranks wait for their team.
+  const auto steady = [](size_t window, size_t region, uint32_t rank) {
+    const auto work = [&](uint32_t of) {
+      return 50'000'000 + draw(9'000'000, of) + draw(900'000, window, of);
+    };
+    return region == 0 ? work(rank) : std::max(work(rank), work(rank ^ 1)) - work(rank);
+  };
+  blocks.emplace_back(shape_of({60, 1024, 2}, kMaxBlockWindows, 2, 1), steady, Mode::kWavelet);
+  blocks.emplace_back(shape_of({40, 1024, 2}, 200, 3, 1), shared_machines, Mode::kStepwise);
   return blocks;
 }
 
@@ -128,6 +149,10 @@ TEST(Golden, StoredBytesDecodeToTheSameValues) {
 
 TEST(Golden, StepwiseBytesDecodeToTheSameValues) {
   expect_stored_values(stepwise_blocks(), kStepwisePath, kStepwiseChecksums);
+}
+
+TEST(Golden, LongBlocksDecodeToTheSameValues) {
+  expect_stored_values(long_blocks(), kLongPath, kLongChecksums);
 }
 
 TEST(Golden, TheCallersRoundingChangesNothing) {

@@ -20,10 +20,11 @@ Arguments flags_of(const tree::RunSettings& settings) {
                       : fmt::format("--expected-seconds={}", settings.expected_seconds),
                   fmt::format("--window-error={:.6f}", settings.window_error_ppm / 1e6),
                   fmt::format("--region-error={:.6f}", settings.region_error_ppm / 1e6),
-                  fmt::format("--block-steps={}", settings.block_steps),
                   fmt::format("--block-seconds={}", settings.block_seconds),
                   fmt::format("--no-clock={}", settings.no_clock),
                   fmt::format("--no-hosts={}", settings.no_hosts)};
+  if (settings.block_steps != 0)
+    words.push_back(fmt::format("--block-steps={}", settings.block_steps));
   if (!settings.waits_while_rings_last)
     words.push_back(fmt::format("--deadline-seconds={}", settings.deadline_seconds));
   if (settings.hang_after_seconds != tree::RunSettings{}.hang_after_seconds)

@@ -25,7 +25,7 @@ tree::RunSettings settings_of(std::span<const std::string> flags) {
     if (name == "--expected-seconds") words >> settings.expected_seconds;
     if (name == "--window-error") read_ppm(settings.window_error_ppm);
     if (name == "--region-error") read_ppm(settings.region_error_ppm);
-    if (name == "--block-steps") read_within(1, kBlockSteps, settings.block_steps);
+    if (name == "--block-steps") read_within(1, kMaxBlockWindows, settings.block_steps);
     if (name == "--block-seconds") read_within(1, INT32_MAX, settings.block_seconds);
     if (name == "--tile-ranks") read_within(1, kMaxRanks, settings.tile_ranks);
     if (name == "--fan-in") read_within(2, kMaxRanks, settings.fan_in);

@@ -22,7 +22,9 @@ struct RunSettings {
   bool no_hosts = false;
   std::string description{};  // As a word of format/description.h.
 
-  uint32_t block_steps = 64;
+  uint32_t block_steps = 0;  // If zero, the root chooses. See schedule/block_lengths.h.
+  // A smaller run takes so few bytes that its steps are better saved soon.
+  uint32_t least_ranks_for_long_blocks = 256;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
   // Unless the user sets one, the deadline is only for a run's end and for rings that never fill.

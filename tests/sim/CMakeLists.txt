@@ -32,6 +32,7 @@ foreach(part RANGE 0 3)
   add_test(NAME simulation.rough_from_seed_${first}
            COMMAND simulation --rough --seed ${first} --count ${seeds_per_test})
 endforeach()
+add_test(NAME simulation.long_blocks COMMAND simulation --long-blocks --count ${seeds_per_test})
 add_test(NAME simulation.counts COMMAND simulation --counts --count ${seeds_per_test})
 add_test(NAME simulation.rough_counts COMMAND simulation --rough --counts --count ${seeds_per_test})
 add_test(NAME simulation.segments COMMAND simulation --segments --count ${seeds_per_test})

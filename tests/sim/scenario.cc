@@ -202,9 +202,8 @@ void prove_a_loss(Scenario& s) {
   if (s.kind != Scenario::Kind::kTight) s.ring_rows = 2 * s.steps + 256;
 }
 
-}  // namespace
-
-Scenario Scenario::draw(Random& random, const Choices& chosen) {
+Scenario draw_any(Random& random, const Choices& chosen) {
+  using Kind = Scenario::Kind;
   if (chosen.full_hosts) return draw_with_full_hosts(random);
   const bool is_timed = chosen.timed || chosen.rough;
   Scenario scenario = is_timed ? draw_timed(random, chosen) : draw_with_rows(random);
@@ -217,9 +216,42 @@ Scenario Scenario::draw(Random& random, const Choices& chosen) {
   scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
   if (!chosen.rebooted) return scenario;
   if (scenario.hosts == 1 || (scenario.kind == Kind::kOneFault && !is_timed))
-    return draw(random, chosen);
+    return draw_any(random, chosen);
   scenario.is_killed = false;
   prove_a_loss(scenario);
+  return scenario;
+}
+
+}  // namespace
+
+// The same program in shorter steps. Either the user or the root chooses the blocks' length.
+void Scenario::lengthen_blocks(Random& random) {
+  if (!is_timed()) {
+    const int64_t times =
+        std::clamp<int64_t>(step_time / 25ms, 1, has_full_hosts || steps > 250 ? 4 : 20);
+    step_time /= times;
+    steps *= times;
+    ring_rows *= times;
+    settings.expected_steps *= times;
+    if (short_of_budget) settings.budget_bytes *= times;
+  } else if (!rough && ending != Ending::kOneHangs) {
+    // After a hang the others would get so far ahead that their ticks are rightly saved.
+    ring_rows *= step_time / 50ms + 1;
+    step_time = 50ms;
+  }
+  settings.least_ranks_for_long_blocks = 1;
+  const bool can_choose = kind == Kind::kRoomy || kind == Kind::kDuel;
+  if (can_choose && random.one_in(2)) {
+    settings.block_steps = 0;
+    ring_rows = std::max(ring_rows, kOutageSteps + kMaxBlockWindows);
+  } else {
+    settings.block_steps = random.pick({96U, 128U, 200U, kMaxBlockWindows, kMaxBlockWindows});
+  }
+}
+
+Scenario Scenario::draw(Random& random, const Choices& chosen) {
+  Scenario scenario = draw_any(random, chosen);
+  if (chosen.long_blocks) scenario.lengthen_blocks(random);
   return scenario;
 }
 
@@ -251,6 +283,7 @@ Scenario Scenario::draw_job(Random& random, const Choices& chosen) {
   }
   s.has_counts = chosen.counts;
   add_ends(s, random);
+  if (chosen.long_blocks) s.lengthen_blocks(random);
   return s;
 }
 

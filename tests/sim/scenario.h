@@ -31,6 +31,7 @@ struct Choices {
   bool slow_links = false;   // Links are thin or lose packets.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
   bool full_hosts = false;   // One with over a hundred ranks is given back, and must seal unasked.
+  bool long_blocks = false;  // Blocks have up to 256 steps. It goes with any of the others.
   bool rebooted = false;     // A host is lost and later proven gone, and the program goes on.
 };
 
@@ -89,6 +90,7 @@ struct Scenario {
   bool has_phase(Phase::Gait gait) const;
   // How long the program runs if it never waits for room.
   Time length() const { return is_timed() ? phases.back().until : Time(step_time * steps); }
+  void lengthen_blocks(Random& random);
   std::string describe() const;
 };
 

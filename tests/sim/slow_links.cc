@@ -88,7 +88,8 @@ Outcome simulate_slow_link(uint64_t seed, const Choices& chosen, const Sabotage&
   spdlog::set_level(chosen.verbose ? spdlog::level::debug : spdlog::level::off);
   World world(seed, chosen.verbose);
   Random& random = world.random;
-  const Scenario scenario = draw_calm_run(random);
+  Scenario scenario = draw_calm_run(random);
+  if (chosen.long_blocks) scenario.lengthen_blocks(random);
   world.label_log("scenario");
   spdlog::info(scenario.describe());
   Deployment deployment(world, scenario);

@@ -79,6 +79,12 @@ class TileEncoder {
       : frame_(shape, tallies),
         bands_(source_.load(shape, frame_, windows)),
         tile_{shape, tallies, frame_, windows.ranks(), tile_means(frame_, bands_, 0)} {}
+  // Each worker would otherwise keep a long block's worth of memory, though only one is at work.
+  ~TileEncoder() {
+    if (frame_.windows() > kBlockSteps) source_ = TileSource();
+  }
+  TileEncoder(const TileEncoder&) = delete;
+  TileEncoder& operator=(const TileEncoder&) = delete;
 
   Coded encode(Mode mode, bool with_phases = true) {
     std::string stored(1, static_cast<char>(mode));

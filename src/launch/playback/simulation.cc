@@ -21,6 +21,7 @@
 #include "store/client.h"
 #include "store/protocol.h"
 #include "tree/control.h"
+#include "tree/schedule/block_lengths.h"
 
 namespace laggard::launch {
 namespace {
@@ -45,6 +46,19 @@ constexpr uint64_t kMostRingLooksPerSecond = 2'000'000;
 constexpr auto kPoll = 10ms;
 constexpr auto kNoticeableLateness = 100ms;
 
+// The root goes by the pace, which rows that wait for room do not have. So these get the blocks
+// that their run would have had, and a file's the smallest.
+SimulationOptions with_block_steps(const Source& source, SimulationOptions options) {
+  tree::RunSettings& settings = options.recording.settings;
+  const Seconds step =
+      std::max<Seconds>(net::Time(source.step_ns),
+                        Seconds(options.steps_per_second > 0 ? 1 / options.steps_per_second : 0));
+  if (settings.block_steps == 0 && source.ranks() >= settings.least_ranks_for_long_blocks &&
+      options.ring_rows == 0 && step * kMaxBlockWindows <= tree::kLongBlockTime)
+    settings.block_steps = kMaxBlockWindows;
+  return options;
+}
+
 uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& options) {
   const auto bytes_for = [&](uint64_t rows) {
     return laggard_ring_bytes(rows, source.row_values(), source.largest_value());
@@ -54,6 +68,15 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
   uint64_t rows = options.steps_per_second == 0
                       ? kPatientRingRows
                       : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
+  // Rows that wait for room get long blocks too once the budget is short.
+  const tree::RunSettings& settings = options.recording.settings;
+  const uint64_t spare =
+      fs::space(kSharedMemory).available / 2 / options.ranks.count / bytes_for(1);
+  if (settings.block_steps > kBlockSteps) {
+    rows = std::max(rows, std::min<uint64_t>(2 * settings.block_steps, spare));
+  } else if (settings.block_steps == 0 && source.ranks() >= settings.least_ranks_for_long_blocks) {
+    rows = std::max(rows, std::min({uint64_t{2} * kMaxBlockWindows, spare, affordable}));
+  }
   // A window lies in the rings until it is saved, and one takes about this much at the worst.
   const uint64_t window_bytes = 512 + source.row_values() * (64 + source.ranks());
   const uint64_t window_steps =
@@ -143,7 +166,13 @@ class Simulation {
     // A second one would only stand by, and a rank that waits for room loses nothing in a restart.
     if (tiles == 1 && patient()) return 1;
     const uint32_t for_speed = std::min(tiles, patient() ? usable_cores() / 2 : 3);
-    return std::max(aggregators_for(tiling.weighted_tiles()), for_speed);
+    const uint32_t usual = std::max(aggregators_for(tiling.weighted_tiles()), for_speed);
+    const uint64_t steps =
+        std::min<uint64_t>(options_.recording.settings.block_steps, source_.steps());
+    tree::AggregatorLoad load{(tiles + usual - 1) / usual, tiling.tile_ranks,
+                              sizeof(uint32_t) * source_.row_values()};
+    while (load.tiles > 1 && load.most_steps() < steps) --load.tiles;
+    return std::max(usual, (tiles + load.tiles - 1) / load.tiles);
   }
 
   fs::path ring_folder(uint32_t rank) const {
@@ -337,7 +366,7 @@ class Simulation {
 }  // namespace
 
 Simulated run_simulation(const Source& source, const SimulationOptions& options) {
-  return Simulation(source, options).run();
+  return Simulation(source, with_block_steps(source, options)).run();
 }
 
 }  // namespace laggard::launch

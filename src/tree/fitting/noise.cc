@@ -24,7 +24,11 @@ constexpr uint32_t kLeastTileRuns = 2;
 constexpr uint32_t kMostTileRuns = 16;
 constexpr uint32_t kRunRanks = 8;
 
-using Series = std::array<float, kBlockSteps>;  // A figure for each saved step.
+// A figure for each saved step, and then zeros up to a whole number of usual blocks.
+using Series = std::vector<float>;
+Series series_for(const GridSource& steps) {
+  return Series((steps.windows() + kBlockSteps - 1) / kBlockSteps * kBlockSteps);
+}
 
 // One from each stretch of the tile, at a place that keeps no rhythm with the ranks of a host.
 std::vector<RankRange> sample_of(const Tiling& tiling, RankRange tile) {
@@ -43,15 +47,17 @@ std::vector<RankRange> sample_of(const Tiling& tiling, RankRange tile) {
 // far. The surprises of those that are not there are zero.
 LAGGARD_VECTORISED double bytes_of_misses(std::span<const Series> surprises_ns,
                                           const Series& tolerances_ns, double values) {
-  Series per_ns{}, misses{}, far_bits{};
-  for (size_t i = 0; i < kBlockSteps; ++i) per_ns[i] = 1 / (tolerances_ns[i] + 1);
-  for (const Series& surprise_ns : surprises_ns) {
-    for (size_t i = 0; i < kBlockSteps; ++i) {
-      // A float's bits are about its logarithm.
-      const int32_t size = std::bit_cast<int32_t>(surprise_ns[i] * per_ns[i]);
-      misses[i] += static_cast<float>(size > std::bit_cast<int32_t>(1.0F));
-      far_bits[i] +=
-          0x1p-23F * static_cast<float>(std::max(size - std::bit_cast<int32_t>(2.0F), 0));
+  std::array<float, kBlockSteps> per_ns{}, misses{}, far_bits{};
+  for (size_t first = 0; first < tolerances_ns.size(); first += kBlockSteps) {
+    for (size_t i = 0; i < kBlockSteps; ++i) per_ns[i] = 1 / (tolerances_ns[first + i] + 1);
+    for (const Series& surprise_ns : surprises_ns) {
+      for (size_t i = 0; i < kBlockSteps; ++i) {
+        // A float's bits are about its logarithm.
+        const int32_t size = std::bit_cast<int32_t>(surprise_ns[first + i] * per_ns[i]);
+        misses[i] += static_cast<float>(size > std::bit_cast<int32_t>(1.0F));
+        far_bits[i] +=
+            0x1p-23F * static_cast<float>(std::max(size - std::bit_cast<int32_t>(2.0F), 0));
+      }
     }
   }
   const double missed = std::reduce(misses.begin(), misses.end());
@@ -66,8 +72,8 @@ LAGGARD_VECTORISED double bytes_of_misses(std::span<const Series> surprises_ns,
 struct Sample {
   Sample(const BlockShape& shape, const Tallies& tallies, const GridSource& steps, size_t region,
          std::span<const RankRange> runs)
-      : levels_ns(runs.size() * runs[0].count), rests_ns(levels_ns.size()) {
-    Series means_ns{};
+      : levels_ns(runs.size() * runs[0].count), rests_ns(levels_ns.size(), series_for(steps)) {
+    Series means_ns = series_for(steps);
     float mean_ns = 0;
     std::vector<int64_t> line(levels_ns.size());
     for (size_t step = 0; step < steps.windows(); ++step) {
@@ -88,19 +94,20 @@ struct Sample {
     }
     for (size_t i = 0; i < line.size() && mean_ns > 0; ++i) {
       const float load = levels_ns[i] / mean_ns;
-      for (size_t step = 0; step < kBlockSteps; ++step) rests_ns[i][step] -= load * means_ns[step];
+      for (size_t step = 0; step < means_ns.size(); ++step)
+        rests_ns[i][step] -= load * means_ns[step];
     }
   }
 
   // A rest that is much like the one before, as after a regrid, is no surprise. The first step
   // also bears how far the rank's level is from its neighbour's.
   std::vector<Series> surprises_ns() const {
-    std::vector<Series> all_ns(rests_ns.size());
+    std::vector<Series> all_ns = rests_ns;
     for (size_t i = 0; i < rests_ns.size(); ++i) {
       const Series& rest_ns = rests_ns[i];
       all_ns[i][0] =
           std::abs(rest_ns[0] + levels_ns[i] - levels_ns[std::min(i ^ 1, levels_ns.size() - 1)]);
-      for (size_t step = 1; step < kBlockSteps; ++step) {
+      for (size_t step = 1; step < rest_ns.size(); ++step) {
         all_ns[i][step] =
             std::min(std::abs(rest_ns[step]), std::abs(rest_ns[step] - rest_ns[step - 1]));
       }
@@ -115,11 +122,12 @@ struct Sample {
 LAGGARD_VECTORISED void add_distances(std::span<const Series> rests_ns, const Series& per_ns,
                                       std::span<Series> distances) {
   for (Series shares : rests_ns) {
-    for (size_t step = 0; step < kBlockSteps; ++step) shares[step] *= per_ns[step];
+    for (size_t step = 0; step < shares.size(); ++step) shares[step] *= per_ns[step];
     for (size_t later = 0; later < distances.size(); ++later) {
-      for (size_t step = 0; step < kBlockSteps; ++step) {
-        distances[later][step] += (shares[step] - shares[later]) * (shares[step] - shares[later]);
-      }
+      const float* __restrict const near = &shares[earliest_beside(later)];
+      float* __restrict const sums = &distances[later][earliest_beside(later)];
+      const float share = shares[later];
+      for (size_t i = 0; i < kBlockSteps; ++i) sums[i] += (near[i] - share) * (near[i] - share);
     }
   }
 }
@@ -149,15 +157,15 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
   const std::vector<RankRange> runs = sample_of(shape.tiling, steps.ranks());
   const double sampled = runs.size() * runs[0].count, weight = steps.ranks().count / sampled;
   std::vector<int64_t> maxima_ns(steps.windows());
-  Series per_ns{};
+  Series per_ns = series_for(steps);
   for (size_t step = 0; step < steps.windows(); ++step) {
     maxima_ns[step] = tallies.max_ns(shape, step);
     per_ns[step] = 1 / static_cast<float>(maxima_ns[step] + 1);
   }
 
   wire::Noise noise;
-  std::vector<Series> distances(steps.windows());
-  Series tolerances_ns{};
+  std::vector<Series> distances(steps.windows(), series_for(steps));
+  Series tolerances_ns = series_for(steps);
   for (size_t region = 0; region < steps.regions(); ++region) {
     const Sample sample(shape, tallies, steps, region, runs);
     const std::vector<Series> surprises_ns = sample.surprises_ns();
@@ -185,7 +193,7 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
 
 wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Tallies& tallies) {
   for (size_t later = 0; later < tallies.planes(); ++later) {
-    for (size_t step = 0; step < later; ++step) {
+    for (size_t step = earliest_beside(later); step < later; ++step) {
       const auto max_ns = static_cast<double>(
           std::min(tallies.max_ns(shape, step), tallies.max_ns(shape, later)) + 1);
       float& unlikeness = noise.mutable_unlikeness()->at(pair_of(step, later));

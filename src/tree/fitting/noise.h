@@ -26,6 +26,12 @@ void add_noise(wire::Noise& sum, const wire::Noise& more);
 // For windows that keep no sums of their steps, which then differ by those too.
 wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Tallies& tallies);
 
+// No window is so wide that it has this step and an earlier one than the result. Noise.unlikeness
+// is zero for those.
+inline size_t earliest_beside(size_t step) {
+  return step - std::min<size_t>(step, kBlockSteps - 1);
+}
+
 // Where Noise.unlikeness has two saved steps, by their places in the block.
 inline int pair_of(size_t earlier, size_t later) {
   return static_cast<int>(later * (later - 1) / 2 + earlier);

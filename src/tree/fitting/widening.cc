@@ -29,28 +29,30 @@ double loss_of(const wire::Noise& noise, size_t first, size_t width) {
 std::vector<Widths> widenings_of(const BlockShape& shape, const wire::Noise& noise) {
   struct Best {
     double loss = INFINITY;
-    Widths widths;
+    uint32_t last_width = 0;
   };
   // By the number of steps from the first, and then of the windows that cover them.
   const size_t steps = shape.windows.size();
   std::vector best(steps + 1, std::vector<Best>(steps + 1));
   best[0][0].loss = 0;
   for (size_t end = 1; end <= steps; ++end) {
-    for (size_t first = 0; first < end; ++first) {
+    for (size_t first = earliest_beside(end - 1); first < end; ++first) {
       const auto width = static_cast<uint32_t>(end - first);
       if (shape.windows[first].first + width != shape.windows[end - 1].end()) continue;
       const double loss = loss_of(noise, first, width);
       for (size_t count = 0; count <= first; ++count) {
         Best& longer = best[end][count + 1];
-        if (best[first][count].loss + loss >= longer.loss) continue;
-        longer = {best[first][count].loss + loss, best[first][count].widths};
-        longer.widths.push_back(width);
+        if (best[first][count].loss + loss < longer.loss)
+          longer = {best[first][count].loss + loss, width};
       }
     }
   }
   std::vector<Widths> all;
-  for (size_t count = steps; !best[steps][count].widths.empty(); --count)
-    all.push_back(std::move(best[steps][count].widths));
+  for (size_t count = steps; best[steps][count].last_width != 0; --count) {
+    Widths& widths = all.emplace_back(count);
+    for (size_t end = steps, left = count; left > 0; end -= widths[--left])
+      widths[left - 1] = best[end][left].last_width;
+  }
   return all;
 }
 

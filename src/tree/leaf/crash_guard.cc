@@ -22,7 +22,7 @@ namespace laggard::tree {
 namespace {
 
 // Rows that crash the encoder seldom come alone, and each death costs a failover.
-constexpr uint64_t kStepsWaryAfterACrash = uint64_t{4} * kBlockSteps;
+constexpr uint64_t kStepsWaryAfterACrash = kMaxBlockWindows;
 // A child that sleeps for so long is stuck on a lock that it inherited, which says nothing of the
 // task.
 constexpr auto kLongestSleep = 20s;

@@ -66,8 +66,8 @@ wire::Coded encode(const wire::Task& task, const BlockShape& shape, const TileVi
 Summary summarize(const wire::Task& task, const BlockShape& shape, const TileView& tile,
                   const TileGrid& windows) {
   Summary summary = summarize_tile(shape, windows);
-  if (shape.widened() && task.end_step() - task.block().first_step() > kBlockSteps &&
-      task.block().tick_us() == 0)
+  if (shape.widened() && !shape.step_lists && !shape.step_shifts &&
+      task.end_step() - task.block().first_step() > kBlockSteps && task.block().tick_us() == 0)
     add_wide_stalls(shape, tile, summary);
   if (!shape.counts.empty())
     summary.counts.windows = tally_counts(TileGrid(tile, shape.counts, shape.windows));

@@ -14,6 +14,14 @@ constexpr uint64_t kMostRowsInATile = 1'000'000;
 // From the end of the ranks that are heard. `laggard run` gives the others 30 s.
 constexpr net::Time kBeforeAbandonment = 20s;
 
+// A ring must be able to hold one block while the next is recorded. One that is meant to last
+// through an outage must do so even if that begins at a block's end.
+uint32_t most_steps_in_rings(const wire::Progress& progress) {
+  const uint32_t rows = progress.ring_rows();
+  const bool is_for_outages = progress.may_drop() && rows >= kOutageSteps + 3 * kBlockSteps;
+  return is_for_outages ? std::min(rows / 2, rows - kOutageSteps) : rows / 2;
+}
+
 }  // namespace
 
 void BlockClock::observe(const wire::Progress& progress, net::Time now) {
@@ -65,6 +73,7 @@ void BlockClock::note_ledger(const format::Ledger& ledger, bool is_in_debt) {
 
 void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   at_.ranks = ranks;
+  review_length();
   const bool is_over = is_time_for_last_cut(now);
   const bool was_by_clock = schedule().by_clock();
   const Advice& advice =
@@ -73,6 +82,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .saved_through = at_.saved_through,
                       .ranks = ranks,
                       .most_whole = at_.most_whole,
+                      .held_steps = uint64_t{2} * std::max(lengths_.room_steps(), kBlockSteps),
                       .run_is_over = is_over,
                       .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
                       .has_waited_out = overdue_end(now) > at_.settled || gives_up_last_rows(now),
@@ -91,11 +101,27 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
 
   if (!was_by_clock || !schedule().by_clock()) least_block_steps_ = 0;
   at_.progress = no_progress({0, ranks});
+  review_length();
   at_.most_whole = held_up_end_ = 0;
   at_.sightings = {};
   flush_wishes_.forget_steps();
   hangs_.forget_steps(now);
   patience_.excuse_until(now);
+}
+
+void BlockClock::review_length() {
+  const wire::Progress& progress = at_.progress;
+  const uint32_t ring_rows = progress.ring_rows();
+  // Only the user may shorten the outage that a small ring lasts through.
+  const bool keeps_outage = progress.may_drop() && settings_.block_steps == 0;
+  lengths_.review({.settled = at_.settled,
+                   .ranks = at_.ranks,
+                   .load = {load_.tiles, load_.tile_ranks, progress.row_bytes()},
+                   .steps_for_rings = keeps_outage ? ring_rows - std::min(ring_rows, kOutageSteps)
+                                                   : most_steps_in_rings(progress),
+                   .step_time = progress.may_drop() ? at_.sightings.step_time() : net::Time::zero(),
+                   .is_short_of_budget = is_short_of_budget_ || least_block_steps_ > kBlockSteps,
+                   .is_by_clock = schedule().by_clock()});
 }
 
 bool BlockClock::tracer_stops(net::Time now) const {
@@ -130,22 +156,18 @@ void BlockClock::allow_shorter_ticks(uint32_t halvings) {
   if (schedule().by_clock() && least_block_steps_ == 0) keeper_.shorten_ticks(halvings);
 }
 
-// A ring must be able to hold one block while the next is recorded. One that is meant to last
-// through an outage must do so even if that begins at a block's end.
 uint64_t BlockClock::most_block_steps() const {
-  const uint32_t ring_rows = at_.progress.ring_rows();
-  uint64_t fits_a_ring = ring_rows == 0 ? kBlockSteps : ring_rows / 2;
-  if (at_.progress.may_drop() && ring_rows >= kOutageSteps + 3 * kBlockSteps)
-    fits_a_ring = std::min<uint64_t>(fits_a_ring, ring_rows - kOutageSteps);
+  const uint64_t fits_a_ring = at_.progress.ring_rows() == 0 ? lengths_.most_detailed_steps()
+                                                             : most_steps_in_rings(at_.progress);
   const uint64_t fits_a_leaf =
       kMostRowsInATile / 2 / std::min(at_.ranks, settings_.tiling(at_.ranks).tile_ranks);
-  return std::clamp<uint64_t>(fits_a_ring, 1,
-                              std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
+  return std::clamp<uint64_t>(
+      fits_a_ring, 1,
+      std::clamp<uint64_t>(fits_a_leaf, lengths_.most_detailed_steps(), kMaxWideBlockSteps));
 }
 
 uint64_t BlockClock::full_block_steps() const {
-  return std::min(most_block_steps(),
-                  std::max<uint64_t>(least_block_steps_, settings_.block_steps));
+  return std::min(most_block_steps(), std::max<uint64_t>(least_block_steps_, lengths_.steps()));
 }
 
 std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
@@ -165,9 +187,14 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const bool is_last = run_is_over(now) && end == recorded && !keeper_.advice().will_change;
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
   const bool catching_up = recorded >= full_end && now - patience_.moved_at() < kStall;
+  const auto has_lasted = [&](net::Time time) {
+    return at_.sightings.seen_by(now - time) > settled;
+  };
+  // Steps that have grown longer no longer earn a long block.
+  const bool has_slowed =
+      lengths_.is_long_for_its_pace() && end >= settled + kBlockSteps && has_lasted(kLongBlockTime);
   const bool is_old =
-      at_.sightings.seen_by(now - std::chrono::seconds(settings_.block_seconds)) > settled &&
-      !catching_up;
+      (has_lasted(std::chrono::seconds(settings_.block_seconds)) || has_slowed) && !catching_up;
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
   const bool was_held_up = held_up_end_ > settled && end >= held_up_end_;
   const bool is_due = end >= full_end || ((is_old || was_held_up) && end >= least_end);
@@ -196,6 +223,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
     if (!may_be_ending) order.share_of_loan = 1.0 / (1 + hangs_.stalls_survived());
   }
   if (!schedule().is_own(settled)) order.tick_us = tick_ns_at(schedule().tick_level) / 1000;
+  order.most_detailed_steps = lengths_.most_detailed_steps();
   order.only_whole = keeper_.advice().only_whole;
   order.cut = keeper_.cut_for_ledger();
   order.program_steps = schedule().mark_of(end).own_steps;
@@ -207,7 +235,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
 // silent.
 uint64_t BlockClock::unheard_end(net::Time now) const {
   const wire::Progress& progress = at_.progress;
-  const uint64_t held_steps = uint64_t{2} * std::max(widest_block_steps_, kBlockSteps);
+  const uint64_t held_steps = uint64_t{2} * std::max(widest_block_steps(), kBlockSteps);
   const bool lacks_all = progress.running() > progress.active() && progress.silent() > 0 &&
                          progress.silent_from() <= at_.settled &&
                          at_.settled >= at_.saved_through + held_steps;

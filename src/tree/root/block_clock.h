@@ -9,13 +9,14 @@
 #include "tree/root/hang_watch.h"
 #include "tree/root/patience.h"
 #include "tree/root/schedule_keeper.h"
+#include "tree/schedule/block_lengths.h"
 
 namespace laggard::tree {
 
 class BlockClock {
  public:
   BlockClock(const RunSettings& settings, net::Time now)
-      : settings_(settings), patience_(settings, now), hangs_(now) {}
+      : settings_(settings), patience_(settings, now), hangs_(now), lengths_(settings) {}
 
   const Standing& standing() const { return at_; }
   const wire::Progress& progress() const { return at_.progress; }
@@ -26,6 +27,9 @@ class BlockClock {
   ScheduleKeeper& keeper() { return keeper_; }
   const ScheduleKeeper& keeper() const { return keeper_; }
   FlushWishes& flush_wishes() { return flush_wishes_; }
+  BlockLengths& lengths() { return lengths_; }
+  void set_load(const AggregatorLoad& load) { load_ = load; }
+  void set_short_of_budget(bool is_short) { is_short_of_budget_ = is_short; }
 
   void observe(const wire::Progress& progress, net::Time now);
   void set_resting(bool is_resting) { at_.is_resting = is_resting; }
@@ -51,7 +55,9 @@ class BlockClock {
   // For a new root, with the length of its predecessor's last block. A root that goes deaf closes
   // one early, and the rest of that block's steps should not wait for a whole new one.
   void inherit_block(uint64_t steps) { in_outage_ = steps < full_block_steps(); }
-  uint32_t widest_block_steps() const { return widest_block_steps_; }
+  uint32_t widest_block_steps() const {
+    return std::max(widest_block_steps_, lengths_.room_steps());
+  }
   // How many steps the next block has, unless something closes it early.
   uint64_t full_block_steps() const;
 
@@ -77,6 +83,7 @@ class BlockClock {
   // Whether the leaves, with their copies of a silent host's rows, may soon be gone.
   bool copies_may_go(net::Time now) const;
   bool tracer_stops(net::Time now) const;
+  void review_length();
   // The most that a block can have.
   uint64_t most_block_steps() const;
   // Of a full block, or of several if they are long overdue.
@@ -88,7 +95,10 @@ class BlockClock {
   HangWatch hangs_;
   FlushWishes flush_wishes_;
   ScheduleKeeper keeper_;
+  BlockLengths lengths_;
 
+  AggregatorLoad load_;
+  bool is_short_of_budget_ = false;
   bool is_supervised_ = false;
   bool awaits_last_rows_ = false;
   net::Time heard_of_stop_at_ = net::kAtOnce;

@@ -69,6 +69,47 @@ TEST(BlockClock, FallsBackOnlyOnceToStepsThatProveNotToBeWhole) {
   EXPECT_EQ(changes, 3);
 }
 
+TEST(BlockClock, TriesTicksOnlyOnceIfARankShowsOnlyThenThatItKeepsItsSteps) {
+  BlockClock clock(RunSettings{}, 0s);
+  int changes = 0;
+  for (int review = 0; review < 10; ++review) {
+    const bool by_clock = clock.schedule().by_clock();
+    wire::Progress progress = running(0, 20);
+    progress.mutable_pace()->mutable_most()->set_steps(20);
+    progress.mutable_pace()->set_too_fast(true);
+    progress.mutable_pace()->set_keeps_steps(by_clock);
+    clock.observe(progress, 1s);
+    clock.review_schedule(4, 1s);
+    changes += clock.schedule().by_clock() != by_clock ? 1 : 0;
+  }
+  EXPECT_EQ(changes, 2);
+}
+
+TEST(BlockClock, ClosesALongBlockAfterHalfAMinuteOrAtOnceForAFlush) {
+  BlockClock clock(RunSettings{}, 0s);
+  clock.set_load({1, 1024});
+  const auto see = [&](uint64_t steps, net::Time now) {
+    wire::Progress progress = running(steps, steps);
+    progress.set_ring_rows(2000);
+    progress.set_row_bytes(160);
+    clock.observe(progress, now);
+  };
+  see(10, 1s);
+  see(64, 6400ms);
+  clock.settle(64);
+  clock.review_schedule(1024, 6400ms);
+  ASSERT_EQ(clock.full_block_steps(), 256);
+  for (net::Time now = 7s; now <= 36s; now += 1s) {
+    see(64 + 3 * (now - 6s) / 1s, now);
+    ASSERT_FALSE(clock.due_block(now));
+  }
+  BlockClock flushed = clock;
+  flushed.flush_wishes().insist_on(154);
+  EXPECT_EQ(flushed.due_block(36s).value().steps, (StepRange{64, 90}));
+  see(157, 38s);
+  EXPECT_EQ(clock.due_block(38s).value().steps, (StepRange{64, 93}));
+}
+
 TEST(BlockClock, JoinsShortBlocksOnceItIsTenSecondsBehind) {
   BlockClock clock(RunSettings{.block_steps = 3}, 0s);
   clock.observe(running(100, 200), 1s);

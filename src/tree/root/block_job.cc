@@ -18,6 +18,7 @@
 #include "tree/fitting/noise.h"
 #include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
+#include "tree/schedule/regrids.h"
 
 namespace laggard::tree {
 
@@ -39,7 +40,7 @@ constexpr double kMostForAWindow = 0.45;
 constexpr double kMostForAPart = 1.0 / 3;
 
 // Whether a rank's sum over the block may be more than a window can hold.
-bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
+bool may_pass_widest_value(const wire::Census& census, uint64_t steps) {
   double largest_ns = 0, all_ns = 0;
   for (const wire::Census::Region& region : census.regions()) {
     largest_ns = std::max(largest_ns, region.most_ns());
@@ -48,7 +49,7 @@ bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
   const bool folds = census.regions().size() > static_cast<int>(kMaxRegions);
   double widest = folds ? all_ns : largest_ns;
   for (const wire::Census::Count& count : census.counts()) widest = std::max(widest, count.most());
-  return (is_wide && widest >= static_cast<double>(kMaxStepNs) * kBlockSteps) ||
+  return (steps > kBlockSteps && widest >= static_cast<double>(kMaxStepNs) * kBlockSteps) ||
          all_ns >= static_cast<double>(kMaxTallyNs);
 }
 
@@ -85,6 +86,7 @@ wire::Task BlockJob::start_part(uint64_t steps) {
   const uint64_t before_last = whole.last_moments_end - whole.steps.first - kBlockSteps;
   if (order_.steps.count != before_last || !is_part()) steps = std::min(steps, before_last);
   BlockOrder part = whole;
+  part.was_parted = true;
   if (steps < whole.steps.count) {
     part.steps.count = steps;
     part.is_last = part.can_wait = false;
@@ -194,7 +196,8 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (saved_runs == 0) return Record{manifest_, {}, next_steps(kBlockSteps), order_.trials};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
-  if (may_pass_widest_value(census_, is_wide())) return start_shorter(order_.steps.count / 2);
+  if (may_pass_widest_value(census_, order_.steps.count))
+    return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
   if (ledger.placement_saved() && !ledger_before_.launch_is_open() &&
       launch != ledger_before_.launch())
@@ -396,6 +399,7 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   }
   if (wide_) add_wide_stalls(record);
   record.next_steps = next_steps(record.next_steps);
+  if (full_detail_) record.regrids = find_regrids(summary_->shape, full_detail_->windows);
   if (!fit_) return record;
   best_ = std::move(record);
   fit_->note({coded.bytes(), bytes}, true);
@@ -447,6 +451,8 @@ BlockJob::Next BlockJob::take_miss(RecordSize size) {
     fit_->note(size, false);
     return search_on();
   }
+  if (order_.last_moments_end != 0 && !order_.was_parted && order_.steps.count > kBlockSteps)
+    return start_part(kBlockSteps);
   first_miss_ = size;
   if (is_wide()) return give_up();
   return noise_measuring();

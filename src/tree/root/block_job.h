@@ -45,7 +45,9 @@ struct BlockOrder {
   bool only_whole = false;  // It ends before its first gap, whose time another schedule may save.
   bool has_counts = true;   // Or else the budget has room only for the times.
   SilenceOrder silence{};
-  std::string description{};  // The run's, as a word of format/description.h.
+  std::string description{};                   // The run's, as a word of format/description.h.
+  uint32_t most_detailed_steps = kBlockSteps;  // With more, it is a wide block.
+  bool was_parted = false;  // Its last moments have been tried in a block of their own.
 };
 
 class BlockJob {
@@ -55,6 +57,7 @@ class BlockJob {
     std::string body;
     uint64_t next_steps = kBlockSteps;  // How many the budget wants in the next block.
     Trials trials{};
+    std::vector<uint64_t> regrids{};  // The steps in it that seem to be.
 
     uint64_t bytes() const;
   };
@@ -99,7 +102,7 @@ class BlockJob {
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
-  bool is_wide() const { return order_.steps.count > kBlockSteps; }
+  bool is_wide() const { return order_.steps.count > order_.most_detailed_steps; }
   wire::Task start_shorter(uint64_t steps);
   wire::Task start_part(uint64_t steps);
   wire::Task census_taking();
@@ -119,7 +122,7 @@ class BlockJob {
   format::Header header_;
   format::Ledger ledger_before_;
   BlockOrder order_;
-  BlockOrder whole_order_;  // With last moments, a wide one is done in parts.
+  BlockOrder whole_order_;  // With last moments, a wide or a long one may be done in parts.
 
   wire::Census census_;
   SilenceNews silence_news_;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <set>
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
@@ -270,6 +271,62 @@ TEST(BlockJob, GivesASmallReserveToTheVeryLastStepsAndMakesNoGap) {
     EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved)) << budget;
     EXPECT_LE(trace.stored_bytes() + format::kReservedBytes, budget);
     EXPECT_TRUE(budget < 15'000 || trace.windows().back().steps.count == 1) << budget;
+  }
+}
+
+std::vector<FakeProcess> noisy_ranks() {
+  std::vector<FakeProcess> ranks =
+      ranks_of(24, steady({{{"a"}, 0}, {{"b", RegionKind::kWait}, 0}}));
+  for (uint64_t rank = 0; rank < ranks.size(); ++rank) {
+    ranks[rank].ns = [rank](uint64_t step, size_t place) {
+      return kMs +
+             static_cast<int64_t>((step * 7919 + rank * 104'729 + place) * (step + rank) % 500'009);
+    };
+  }
+  return ranks;
+}
+
+TEST(BlockJob, GoesDownEveryRungOfALongBlock) {
+  std::set<size_t> window_counts;
+  for (uint64_t budget = 2500; budget < 100'000; budget += budget / 3) {
+    SCOPED_TRACE(budget);
+    RowsToTrace run(noisy_ranks(), budget, kMaxBlockWindows);
+    run.add_block(kMaxBlockWindows,
+                  {.steps = {}, .is_last = true, .most_detailed_steps = kMaxBlockWindows});
+    const query::Trace trace = run.open();
+    ASSERT_EQ(trace.block_count(), 1);
+    EXPECT_LE(trace.stored_bytes(), budget);
+    window_counts.insert(trace.windows().size());
+    const query::BlockReader reader(trace, 0);
+    Grid values;
+    reader.decode_tile(1, values);
+    for (const query::Window& window : trace.windows()) {
+      int64_t sum_ns = 0;
+      for (uint64_t step = window.steps.first; step < window.steps.end(); ++step)
+        sum_ns += run.processes[7].ns(step, 0);
+      EXPECT_NEAR(values.line(window.plane, 0)[3], sum_ns, reader.tolerance_ns(window.plane, 0));
+      EXPECT_TRUE(window.steps.count <= kBlockSteps || trace.block(0).shape.wide());
+    }
+  }
+  EXPECT_GT(window_counts.size(), 4);
+  EXPECT_EQ(*window_counts.rbegin(), kMaxBlockWindows);
+}
+
+TEST(BlockJob, SavesALongBlockWholeAtACrashOrElseItsLastStepsByThemselves) {
+  for (uint64_t budget = 2500; budget < 100'000; budget += budget / 3) {
+    SCOPED_TRACE(budget);
+    RowsToTrace run(noisy_ranks(), budget, 100'000);
+    for (uint64_t left = 250; left > 0; left = 250 - run.open().steps()) {
+      run.add_block(left, {.steps = {},
+                           .is_last = true,
+                           .last_moments_end = 250,
+                           .has_crashed = true,
+                           .most_detailed_steps = kMaxBlockWindows});
+    }
+    const query::Trace trace = run.open();
+    EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved));
+    EXPECT_TRUE(budget < 15'000 || trace.windows().back().steps.count == 1);
+    EXPECT_TRUE(budget < 50'000 || trace.block_count() == 1);
   }
 }
 

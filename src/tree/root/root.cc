@@ -117,6 +117,7 @@ void Root::read_log() {
   const uint64_t spare_records =
       (paced - std::min(paced, ledger_.bytes_before())) / log_.last_saved()->header.record_bytes();
   clock_.note_ledger(ledger_, spare_records == 0);
+  clock_.set_short_of_budget(is_short_of_budget(*header_, ledger_));
   if (spare_records >= kRecordsForShorterTicks && last.block().section_bytes_size() > 0)
     clock_.allow_shorter_ticks((std::bit_width(spare_records / kRecordsForShorterTicks) + 1) / 2);
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
@@ -294,6 +295,7 @@ void Root::update_schedule() {
   const bool had_given_up =
       misses_ranks() && clock_.is_time_for_last_cut(io_.now()) &&
       (clock_.progress().running() > 0 || clock_.gives_up_last_rows(io_.now()));
+  clock_.set_load(load_under(plan_, cluster_.aggregators.size()));
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
@@ -580,6 +582,7 @@ void Root::follow(BlockJob::Next next) {
     if (record->manifest.ledger().next_step() > ledger_.next_step())
       clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
     trials_ = std::move(record->trials);
+    clock_.lengths().note_regrids(record->regrids);
     append(record->manifest, std::move(record->body));
   } else {
     append_exhausted();

@@ -12,6 +12,7 @@ void ScheduleKeeper::note_ledger(const format::Ledger& ledger) {
   saved_schedule_ = schedule_of(saved);
   elapsed_ns_ = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
   gap_reaches_ns_ = ledger.gap_reaches_ns();
+  ticks_were_refused_ = false;
 }
 
 void ScheduleKeeper::resume(const wire::Plan& known, uint64_t settled) {
@@ -45,7 +46,10 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   // Every new plan makes all ranks silent, so the one that has no ticks may be the last to be
   // heard.
   const bool may_be_unheard = at.progress.silent() > 0 && !at.gives_up_on_rows;
-  some_keep_steps_ = at.progress.pace().keeps_steps() || (some_keep_steps_ && may_be_unheard);
+  // In steps, a leaf may take that rank's rows from a sealed copy, which does not say so.
+  ticks_were_refused_ |= schedule_.by_clock() && at.progress.pace().keeps_steps();
+  some_keep_steps_ = at.progress.pace().keeps_steps() || ticks_were_refused_ ||
+                     (some_keep_steps_ && may_be_unheard);
   at.elapsed_ns = elapsed_ns_;
   at.gap_reaches_ns = gap_reaches_ns_;
   at.saved_schedule = saved_schedule_;
@@ -61,7 +65,7 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
 // A leaf holds two blocks of steps. Of a rank that is further ahead, it has only the standby.
 bool ScheduleKeeper::has_more_in_standby(const Situation& at) const {
   return has_standby() && !schedule_.by_clock() && !some_keep_steps_ &&
-         at.progress.recorded() > at.settled + uint64_t{2} * kBlockSteps &&
+         at.progress.recorded() > at.settled + at.held_steps &&
          has_reports_since(at.progress, standby_is_sent_ns_);
 }
 

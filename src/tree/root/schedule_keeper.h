@@ -76,6 +76,7 @@ class ScheduleKeeper {
   std::optional<Rescue> rescue_;
   bool owes_ticks_ = false;
   bool some_keep_steps_ = false;
+  bool ticks_were_refused_ = false;  // By such a rank, since the last record.
   Schedule schedule_;
   Schedule saved_schedule_;
   std::optional<int64_t> steps_resumed_ns_;  // On the run's clock, beside a standby that has more.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "model/limits.h"
 #include "model/schedule.h"
 #include "tree/wire/rows.pb.h"
 
@@ -18,7 +19,8 @@ struct Situation {
   int64_t gap_reaches_ns = 0;  // As in the ledger.
   Schedule saved_schedule{};   // What cut the last settled step.
   uint32_t ranks = 0;
-  uint64_t most_whole = 0;                 // The end of the steps that have been whole.
+  uint64_t most_whole = 0;                          // The end of the steps that have been whole.
+  uint64_t held_steps = uint64_t{2} * kBlockSteps;  // A leaf takes so many past the settled ones.
   std::optional<uint32_t> budget_level{};  // The least that the budget allows, if that has changed.
   bool run_is_over = false;
   bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
