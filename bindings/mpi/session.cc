@@ -17,6 +17,7 @@
 #include "path_file.h"
 #include "recorder/library/c_library.h"
 #include "recorder_copies.h"
+#include "step_place.h"
 
 namespace laggard::mpi {
 
@@ -27,14 +28,6 @@ constinit uint8_t step_call = paths::kNoCall;
 
 namespace {
 
-// These come first in kCallNames.
-constexpr uint8_t kCollectives = 0
-#define COLLECTIVE(...) +1  // NOLINT(bugprone-macro-parentheses)
-#define POLL(...)
-#define WAIT(...)
-#include "paths/calls.inc"
-    ;
-
 LAGGARD_NEXT_SYMBOL(initialized, "PMPI_Initialized");
 LAGGARD_NEXT_SYMBOL(comm_rank, "PMPI_Comm_rank");
 LAGGARD_NEXT_SYMBOL(comm_size, "PMPI_Comm_size");
@@ -44,6 +37,7 @@ LAGGARD_NEXT_SYMBOL(free_key, "PMPI_Comm_free_keyval");
 LAGGARD_NEXT_SYMBOL(set_attribute, "PMPI_Comm_set_attr");
 
 constinit OwnPathFile own_file;
+constinit StepPlace step_place;
 constinit std::atomic<bool> started = false;
 constinit std::atomic<bool> is_launched = false;
 constinit std::atomic<int> open_sessions = 0;
@@ -133,13 +127,21 @@ bool call_back_in_finalize(Word self) {
 
 void finish_after_callbacks() { finish(*finalizes_from); }
 
-// False if the user named something else.
-bool choose_step_call(const char* choice) {
+// Returns why the user's choice can end no step, or null.
+const char* choose_step_call(const char* choice) {
   pcontrol_ends_steps = strcasecmp(choice, "MPI_Pcontrol") == 0;
-  for (uint8_t call = 0; call < kCollectives; ++call) {
-    if (strcasecmp(choice, paths::kCallNames[call]) == 0) step_call = call;
-  }
-  return pcontrol_ends_steps || step_call != paths::kNoCall || strcasecmp(choice, "none") == 0;
+  step_call = step_place.call();
+  return pcontrol_ends_steps || strcasecmp(choice, "none") == 0 ? nullptr : step_place.fault();
+}
+
+// The run would otherwise be one step.
+void turn_to_clock_if_never_at_place() {
+  if (step_call == paths::kNoCall || !step_place.has_caller() || laggard_ended_steps() > 0) return;
+  laggard_turn_to_clock();
+  if (laggard_rank() == 0)
+    std::fprintf(stderr,
+                 "laggard: %s ended no step, since no such call was made by all ranks together\n",
+                 variable("LAGGARD_MPI_STEP", ""));
 }
 
 // LAGGARD_AUTO if MPI cannot be asked.
@@ -173,18 +175,13 @@ bool start_recorder(Model model, bool unasked) {
   pcontrol_switches = variable("LAGGARD_MPI_STEP", nullptr) == nullptr;
   const bool has_kokkos_step = variable("LAGGARD_KOKKOS_STEP", nullptr) != nullptr;
   const char* choice = variable("LAGGARD_MPI_STEP", has_kokkos_step ? "none" : "MPI_Pcontrol");
-  const bool known = choose_step_call(choice);
+  const char* const fault = choose_step_call(choice);
   const bool is_given_steps =
       step_call != paths::kNoCall || (pcontrol_ends_steps && !pcontrol_switches) || has_kokkos_step;
   if (!is_given_steps && !ends_own_steps()) laggard_expect_no_steps();
   laggard_init(rank, size);
-  if (laggard_rank() == 0 && !known) {
-    std::fprintf(
-        stderr,
-        "laggard: %s cannot end steps: name MPI_Pcontrol, or a blocking collective such as "
-        "MPI_Allreduce\n",
-        choice);
-  }
+  if (laggard_rank() == 0 && fault != nullptr)
+    std::fprintf(stderr, "laggard: %s cannot end steps: %s\n", choice, fault);
   return laggard_rank() >= 0;
 }
 
@@ -205,6 +202,7 @@ void close_books(const paths::Registers& caller) {
   // A single mark only turned profiling on.
   if (marks == 1 && pcontrol_switches && !has_own_steps()) laggard_turn_to_clock();
   if (has_lost_a_step) laggard_turn_to_clock();
+  turn_to_clock_if_never_at_place();
   laggard_before_finish(nullptr);
 }
 
@@ -251,7 +249,10 @@ void start_timing(const char* folder) {
 // Open MPI gives itself such a variable when no launcher has.
 void prepare_start() {
   NextSymbol::find_all();
-  if (!started) is_launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
+  if (started) return;
+  is_launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
+  const char* const place = variable("LAGGARD_MPI_STEP", nullptr);
+  if (place != nullptr && step_place.call() == paths::kNoCall) step_place.find(place);
 }
 
 LAGGARD_TIMES void note_step() { has_seen_own_step |= !is_ending_step; }
@@ -358,8 +359,8 @@ void leave_finalize() {
   if (finalize_region >= 0) laggard_end(std::exchange(finalize_region, LAGGARD_OFF));
 }
 
-void end_step_if_all_took_part(Word communicator, Language language) {
-  if (path_file == nullptr) return;
+void end_step_if_all_took_part(Word communicator, Language language, uint64_t return_address) {
+  if (path_file == nullptr || !step_place.is_at(return_address)) return;
   int size = 0;
   if (language == Language::kC) {
     comm_size(communicator, &size);

@@ -46,7 +46,7 @@ void on_late_object(const LoadedObject& object);
 void end_session();
 
 // A collective of only some processes cannot end a step: the others' steps would not match.
-void end_step_if_all_took_part(Word communicator, Language language);
+void end_step_if_all_took_part(Word communicator, Language language, uint64_t return_address);
 // Before each end of a step, whoever makes it.
 void note_step();
 void on_pcontrol(int level);

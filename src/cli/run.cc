@@ -13,6 +13,7 @@
 #include "launch/site/assignments.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "paths/function_extent.h"
 
 namespace laggard::cli {
 namespace {
@@ -137,6 +138,8 @@ launch::Variables variables_for(const Flags& flags, launch::Launcher launcher,
   if (flags.kokkos) add_kokkos_tool(launcher, command, variables);
   if (flags.mpi_bytes) variables["LAGGARD_MPI_BYTES"] = "yes";
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;
+  if ((flags.mpi_step + launch::variable("LAGGARD_MPI_STEP")).find(" in ") != std::string::npos)
+    variables[paths::kFinderVariable] = launch::this_program();
   if (flags.sum_steps != 0) variables["LAGGARD_SUM_STEPS"] = std::to_string(flags.sum_steps);
   return variables;
 }
@@ -205,8 +208,9 @@ void define(CLI::App& app, Flags& flags) {
   flags.recording.add_to(app);
   app.add_flag("--mpi", flags.mpi,
                "Start recording in MPI_Init, even if the program has Laggard calls");
-  add_value(app, "--mpi-step", "NAME", flags.mpi_step,
-            "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]");
+  add_value(app, "--step-at,--mpi-step", "PLACE", flags.mpi_step,
+            "The collective that ends a step, such as MPI_Allreduce or 'MPI_Allreduce in "
+            "compute_dt'; implies --mpi [MPI_Pcontrol]");
   app.add_flag("--mpi-bytes", flags.mpi_bytes, "Count the bytes that each rank sends");
   app.add_flag("--no-mpi", flags.no_mpi,
                "Preload nothing, and leave the program's MPI calls and PyTorch untimed")

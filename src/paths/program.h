@@ -14,6 +14,7 @@
 
 #include "model/block_shape.h"
 #include "paths/file_kind.h"
+#include "paths/function_extent.h"
 #include "paths/sampler.h"
 
 struct Dwfl;
@@ -62,6 +63,8 @@ class Program {
   const std::string& source_at(const MemoryMap& map, uint64_t address);
   // Where a symbol of the program itself or of Python's library lies. Zero if there is none.
   uint64_t address_of(const MemoryMap& map, std::string_view symbol);
+  // All code that has this name, with more or fewer of its namespaces, class or module.
+  std::vector<FunctionExtent> extents_of(const MemoryMap& map, const std::string& name);
   // Whether the process has since loaded other code there, from a file that was written over.
   bool is_outdated(const MemoryMap& map, const Mapping& mapping);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "analysis/causes/hang.h"
+#include "analysis/report/step_place.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "format/roll.h"
@@ -15,6 +16,14 @@ constexpr double kLeastHiding = 0.05;
 
 constexpr std::string_view kHowToMarkSteps =
     "with laggard_step, or with a collective that `run --mpi-step` names";
+
+std::string advice_on_steps(const Report& report) {
+  const std::optional<StepPlace> place = find_step_place(report.trace, report.series);
+  if (!place) return fmt::format("To narrow the savings, mark the steps {}.", kHowToMarkSteps);
+  return fmt::format(
+      "One collective came at least {} times. If each step has one, run with --step-at '{}'.",
+      count_text(place->calls), region_text(report.trace, place->column));
+}
 
 void add_gpu(const Report& report, std::vector<Unseen>& all) {
   const auto mean_ns = [&](size_t column) { return report.series.regions[column].mean_ns; };
@@ -66,13 +75,11 @@ void add_steps(const Report& report, std::vector<Unseen>& all) {
     if (account.imbalance_ns + account.turns_ns + account.doubtful_ns <
         kLeastHiding * series.wall_ns)
       return;
-    all.push_back(
-        {"steps",
-         fmt::format("The trace has ticks of the clock and not the program's steps, so it "
-                     "does not show who waits for whom. To narrow the savings, mark the "
-                     "steps {}.",
-                     kHowToMarkSteps),
-         false});
+    all.push_back({"steps",
+                   "The trace has ticks of the clock and not the program's steps, so it does not "
+                   "show who waits for whom. " +
+                       advice_on_steps(report),
+                   false});
   } else if (report.trace.steps() == 1 && report.trace.state() == "finished") {
     all.push_back(
         {"steps", fmt::format("The whole run is one step, which hides when anything happened, and "
