@@ -10,7 +10,7 @@ from words import number, pattern, sentences
 ONE_SAVING = pattern(f"(.*) would probably save ({SAVING})(?:, and clears the way for what follows)?\\.")
 DECISION = pattern(r".*\. (An average step|The run|This part of the run) (probably )?takes {D} now, and "
                    r"(?:would then|with that fixed would) probably take (as little as )?{D}(?: to {D})?"
-                   r"(?:, plus the time to repartition)?\.")
+                   r"(?:, plus the time to repartition|, once the findings before it are fixed too)?\.")
 
 
 def check_brief_finding(read: Reading) -> None:
@@ -51,11 +51,13 @@ def check_decision(read: Reading) -> None:
     if decision["rebalancing"]:
         saving = [report["remedies"][of] for of in ("least_saved_ns", "most_saved_ns")]
     else:
-        told = ONE_SAVING.fullmatch(next(filter(ONE_SAVING.fullmatch,
-                                                sentences(report["findings"][decision["findings"][0]]["brief"]))))
-        assert told
-        saving = [0 if told[3] else number(told[4]), number(told[6] or told[4])]
-    saved = [read.wall - steps * number(of) for of in (most or least, least)]
+        told = [found for place in decision["findings"] for sentence in sentences(report["findings"][place]["brief"])
+                if (found := ONE_SAVING.fullmatch(sentence))]
+        saving = [sum(0 if of[3] else number(of[4]) for of in told), sum(number(of[6] or of[4]) for of in told)]
+        if len(decision["findings"]) > 1:  # Their sum is cut off at what is not work, and then reaches lower.
+            saving = [0, saving[1]]
+            most = at_best = None
+    saved = [read.wall - steps * number(of) for of in (found[6] or least, least)]
     slack = ROUNDING * read.wall
     read.check("time afterwards", saving[0] - slack <= saved[0] <= saved[1] <= saving[1] + slack
                and (not (most or at_best) or saved[1] >= saving[1] - slack)

@@ -46,7 +46,10 @@ Sighting sighting_of(const Report& report, size_t place, uint64_t first_step) {
       .is_crowded = !finding.ranks.empty() && report.trace.cores_of(finding.ranks[0]) > 0,
       .title = std::string(text.title),
       .statement = text.statement,
-      .advice = advice_sentence(report, finding)};
+      .advice = finding.kind == Finding::Kind::kOverloaded &&
+                        fix_of(finding, report.series.wall_ns).keeps_the_work
+                    ? ""
+                    : advice_sentence(report, finding)};
   sighting.finding.steps.first += first_step;
   seat(report.trace.hosts(), sighting);
   return sighting;

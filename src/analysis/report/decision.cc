@@ -14,6 +14,9 @@ namespace {
 
 using Kind = Finding::Kind;
 
+// A later finding is decided on if it saves so many times as much as the first.
+constexpr double kFarMore = 2;
+
 bool is_slower(const Finding& finding) { return finding.reason && finding.reason->is_slower; }
 
 bool is_moving_load(const Finding& finding) {
@@ -102,7 +105,7 @@ Decision advice_on(const Report& report, size_t place, const Fix& fix) {
       return look(fmt::format("Find what piles up on {}{}", who, in));
     case Kind::kPeriodicWork:
       return {fix.keeps_the_work
-                  ? fmt::format("Share out the periodic work of {}{}", who, in)
+                  ? fmt::format("Share out or overlap the periodic work of {}{}", who, in)
                   : fmt::format("Overlap the periodic work of {}{} with the steps", who, in),
               "view"};
     case Kind::kStalls:
@@ -160,6 +163,11 @@ std::optional<Decision> decide(const Report& report) {
   auto first = std::ranges::find(all, Kind::kStandstill, &Finding::kind);
   if (first == all.end()) first = std::ranges::find_if(all, is_worth_it);
   if (first == all.end()) return std::nullopt;
+  const auto saved_ns = [&](const Finding& of) { return fix_of(of, wall_ns).saving.ns; };
+  // The order of fixing puts a small disturbance before a large imbalance, which is still the news.
+  const auto largest = std::ranges::max_element(all, {}, saved_ns);
+  if (first->kind != Kind::kStandstill && saved_ns(*largest) > kFarMore * saved_ns(*first))
+    first = largest;
   const Fix fix = fix_of(*first, wall_ns);
   if (std::optional<Decision> decision = rebalancing(report, *first, fix)) return decision;
   const size_t place = first - all.begin();
@@ -167,7 +175,17 @@ std::optional<Decision> decide(const Report& report) {
   decision.findings = {place};
   decision.keeps_the_work = fix.keeps_the_work;
   // The gain of one that is masked comes only with later fixes.
-  if (first->kind != Kind::kStandstill && !first->masked) decision.saving = fix.saving;
+  if (first->kind == Kind::kStandstill || first->masked) return decision;
+  Saving& saving = decision.saving.emplace(as_told(fix.saving, wall_ns));
+  // Its saving is for after those before it are fixed, so theirs are gained too.
+  for (const size_t before : indexes(place)) {
+    const Saving more = as_told(fix_of(all[before], wall_ns).saving, wall_ns);
+    if (more.most_ns <= 0) continue;
+    saving = {saving.ns + more.ns, saving.least_ns + more.least_ns, saving.most_ns + more.most_ns};
+    decision.findings.push_back(before);
+  }
+  // Ranges that are each possible need not be so together.
+  saving = saving.at_most(std::max(fix.saving.most_ns, wall_ns - report.account.work_ns));
   return decision;
 }
 
@@ -191,6 +209,8 @@ std::string describe(const Report& report, const Decision& decision) {
                      decision.keeps_the_work ? "would then" : "with that fixed would", after,
                      decision.is_rebalancing && !report.remedies.value().rebalances.cost_ns
                          ? ", plus the time to repartition"
+                     : !decision.is_rebalancing && decision.findings.size() > 1
+                         ? ", once the findings before it are fixed too"
                          : "");
 }
 
@@ -223,8 +243,9 @@ std::string brief_text(const Report& report, const Finding& finding,
   const FindingText text = describe(report, finding);
   if (finding.reason && finding.reason->scope != Reason::Scope::kFinding) return text.sentences;
   const size_t place = &finding - report.findings.data();
-  const bool is_decided = decision && std::ranges::count(decision->findings, place) > 0;
-  if (is_decided && decision->is_rebalancing) return text.brief;
+  if (decision && decision->is_rebalancing && std::ranges::count(decision->findings, place) > 0)
+    return text.brief;
+  const bool is_decided = decision && !decision->is_rebalancing && decision->findings[0] == place;
   // "Move that work" says no more than the saving for dealing it out does.
   const bool is_plain = fix_of(finding, report.series.wall_ns).keeps_the_work &&
                         (is_decided || finding.kind == Kind::kOverloaded);

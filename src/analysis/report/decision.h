@@ -15,7 +15,9 @@ struct Decision {
   // The command for the next move, and its flags. The trace's name goes between them.
   std::string command;
   std::vector<std::string> flags = {};
-  std::vector<size_t> findings = {};  // The places of those that it deals with.
+  // The places of those that it deals with. Unless it is of rebalancing, its own comes first, and
+  // then those that must be fixed before it.
+  std::vector<size_t> findings = {};
   std::optional<Saving> saving = {};  // Empty where none would mean anything, as for a hang.
   bool keeps_the_work = false;
   bool is_rebalancing = false;  // The saving is then that remedy's, and no finding's.

@@ -45,7 +45,8 @@ TEST(Decision, ItLeadsWithTheStepNowAndOnceTheWorkIsDealtOut) {
   EXPECT_NEAR(json["now_ns"], overloaded(200, 100).wall_ns() / kSteps, 1e6);
   EXPECT_NEAR(json["after_ns"], overloaded(125, 125).wall_ns() / kSteps, 4e6);
   EXPECT_THAT(brief(answer),
-              StartsWith("Move work in solve from ranks 4-7 on host0 to other ranks. An average step takes 202 ms now, and would then probably take 127 ms."));
+              StartsWith("Move work in solve from ranks 4-7 on host0 to other ranks. An average "
+                         "step takes 202 ms now, and would then probably take 127 ms."));
   EXPECT_THAT(brief(answer), HasSubstr("Next: laggard export t.lag --out ranks.weights"));
   EXPECT_EQ(savings_in(brief(answer)), 1) << brief(answer);
   EXPECT_THAT(full(answer), HasSubstr("if that work must be dealt out"));
@@ -66,12 +67,22 @@ TEST(Decision, LoadThatMovesGetsOneRemedyAndNoListsOfRanks) {
   const auto load = [](size_t step, uint32_t rank) {
     return draw(step / 20, rank) < 0.1 ? 200 : 100;
   };
-  const Answer answer(
-      Program(256, 300).add({"solve"}, load).barrier().trace());
+  const Answer answer(Program(256, 300).add({"solve"}, load).barrier().trace());
   EXPECT_THAT(brief(answer), StartsWith("Repartition by measured work every 20 steps. An average"));
   EXPECT_EQ(savings_in(brief(answer)), 0) << brief(answer);
   EXPECT_THAT(brief(answer), Not(HasSubstr("The heavy ranks are")));
   EXPECT_THAT(full(answer), HasSubstr("The heavy ranks are"));
+}
+
+TEST(Decision, ALaterFindingThatSavesFarMoreIsTheNews) {
+  Answer answer(overloaded(200, 100).trace());
+  Finding& small = *answer.report.findings.insert(answer.report.findings.begin(), answer.finding());
+  small.kind = Finding::Kind::kCoreTaken;
+  small.dealt_out.reset();
+  small.set_saving({kSteps * 2e6 + 0.02 * answer.report.series.wall_ns});
+  EXPECT_THAT(brief(answer), StartsWith("Move work in solve"));
+  EXPECT_THAT(brief(answer),
+              ContainsRegex("take 12[0-6] ms[^,]*, once the findings before it are fixed too"));
 }
 
 TEST(Decision, TicksGiveTheRunsTimeAndAnEvenRunNoDecision) {

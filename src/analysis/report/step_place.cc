@@ -35,6 +35,22 @@ bool is_divided(const query::Trace& trace, size_t column) {
                              [&](const auto& region) { return region.name.starts_with(in_phase); });
 }
 
+// `--step-at` takes a phase to be anywhere on the stack, and so would count the calls of another
+// phase inside it too.
+bool has_inner_phase(const query::Trace& trace, size_t column) {
+  const std::string& name = trace.regions()[column].name;
+  const size_t last = name.rfind(kInCaller);
+  if (last == name.find(kInCaller)) return false;
+  const std::string call = name.substr(0, last) + kInCaller;
+  const std::optional<size_t> phase = trace.column_of(name.substr(call.size()));
+  return !phase || !trace.parent_of(*phase) ||
+         std::ranges::any_of(trace.regions(), [&](const Region& of) {
+           if (of.name == name || !of.name.starts_with(call)) return false;
+           const std::optional<size_t> other = trace.column_of(of.name.substr(call.size()));
+           return !other || lies_within(trace, *other, *phase);
+         });
+}
+
 // Programs agree on the length of a step, or test their end, by these. Others come with a new mesh.
 bool is_usual_in_steps(std::string_view name) {
   return name.starts_with("MPI_Allreduce ") || name.starts_with("MPI_Barrier ");
@@ -72,7 +88,7 @@ std::optional<StepPlace> find_step_place(const query::Trace& trace, const Series
     const double step_ns = series.wall_ns / static_cast<double>(calls[column]);
     if (step_ns >= kShortestStepNs && step_ns <= kLongestStepNs &&
         is_collective_in_function(trace.regions()[column].name) && !is_divided(trace, column) &&
-        lasts_through_run(series, column))
+        !has_inner_phase(trace, column) && lasts_through_run(series, column))
       best = {column, calls[column]};
   }
   return best;
