@@ -84,7 +84,8 @@ Answer answer(const Flags& flags, std::span<const query::Subject> jobs) {
     const analysis::Report report(trace, jobs[0].selection, effort_for(flags, trace), tell);
     return {render(flags, jobs[0].name, report), {{&report.trace, report.series.unreadable}}};
   }
-  const analysis::Campaign campaign(jobs);
+  const analysis::Campaign campaign(jobs,
+                                    [&](const query::Trace& of) { return effort_for(flags, of); });
   return {render(flags, campaign), mapped(campaign.jobs, [](const analysis::Job& of) {
             return std::pair(&of.subject->trace, of.unreadable);
           })};

@@ -26,6 +26,7 @@ def test_it_opens_on_the_reports_answer(laggard, page, samples, coupled):
     assert shown == pytest.approx(parts, rel=THREE_DIGITS)
     texts = zip(page.texts(".finding .name"), page.each(".finding .below", "node.textContent"))
     assert [": ".join(pair) for pair in texts] == [finding["text"] for finding in report["findings"]]
+    assert page.text("#answer .decision") == report["decision"]["text"]
     assert page.text("#key-marked") == "first finding"
 
 

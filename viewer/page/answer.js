@@ -120,6 +120,7 @@ function reportList(model) {
   if (!report) return [title, note(model.run.steps ? "Working it out…" : "No steps yet.")];
   return [
     title,
+    ...(report.decision ? [element("p", "decision", report.decision.text)] : []),
     ...(report.findings.length ? findings(model, report) : [note(report.headline)]),
     ...rebalancing(model, report),
     ...(report.wall_ns > 0 ? account(report) : []),

@@ -48,7 +48,7 @@
  *            intervals: {steps: number, saved_ns: number}[], interval_steps: ?number,
  *            least_saved_ns: number, most_saved_ns: number, text: string}} Remedies
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
- *            remedies: ?Remedies, notes: string[]}} Report
+ *            decision: ?{text: string}, remedies: ?Remedies, notes: string[]}} Report
  * @typedef {{name: string, kind: string, total_ns: number[], doubtful: boolean,
  *            includes: string[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,

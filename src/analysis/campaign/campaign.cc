@@ -32,7 +32,8 @@ std::optional<double> pause_before(size_t job, const Job& before,
 
 }  // namespace
 
-Campaign::Campaign(std::span<const query::Subject> subjects) {
+Campaign::Campaign(std::span<const query::Subject> subjects,
+                   const std::function<Effort(const query::Trace&)>& effort_for) {
   const std::vector<uint64_t> firsts = query::first_steps(subjects);
   const auto labels = mapped(subjects, [](const query::Subject& of) {
     return naming_errors(of, [&] { return own_labels(of.trace); });
@@ -41,7 +42,8 @@ Campaign::Campaign(std::span<const query::Subject> subjects) {
     if (subjects[i].selection.steps.count == 0) continue;
     const bool follows_on = !jobs.empty() && jobs.back().number == i;
     naming_errors(subjects[i], [&] {
-      jobs.emplace_back(subjects[i], i + 1, firsts[i], std::span(labels).subspan(i + 1));
+      jobs.emplace_back(subjects[i], i + 1, firsts[i], std::span(labels).subspan(i + 1),
+                        effort_for(subjects[i].trace));
     });
     if (!follows_on) continue;
     const std::optional<double> pause = pause_before(i, jobs[jobs.size() - 2], subjects);

@@ -3,6 +3,8 @@
 // Making one uses all workers.
 #pragma once
 
+#include <functional>
+
 #include "analysis/campaign/matching.h"
 #include "analysis/wording/document.h"
 
@@ -10,7 +12,11 @@ namespace laggard::analysis {
 
 struct Campaign {
   // At least one subject must have steps selected. The others only count for the steps' numbers.
-  explicit Campaign(std::span<const query::Subject> subjects);
+  explicit Campaign(
+      std::span<const query::Subject> subjects,
+      const std::function<Effort(const query::Trace&)>& effort_for = [](const query::Trace&) {
+        return Effort();
+      });
 
   StepRange steps() const {
     return {jobs[0].steps.first, jobs.back().steps.end() - jobs[0].steps.first};

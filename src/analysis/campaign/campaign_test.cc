@@ -71,6 +71,19 @@ TEST(Campaign, NeitherSetUpsNorLastCheckpointsAreRedoneSteps) {
   EXPECT_EQ(json["set_up_ns"], 20 * kSecondNs);
 }
 
+TEST(Campaign, StepsThatAnExcerptLacksAreCountedAsRedoneToo) {
+  constexpr size_t kLong = 6400;
+  const Read read = {{restarted(0, kLong, false), restarted(3000, kLong, false)}};
+  const Campaign campaign(read.jobs, [](const query::Trace&) {
+    return Effort{.lists_read_whole = 1, .steps_of_excerpt = kLong / 10};
+  });
+  const auto json = to_json(campaign);
+  ASSERT_GT(json["jobs"][0]["report"]["unread_steps"], kLong / 2);
+  EXPECT_EQ(json["redone_steps"], kLong - 3000);
+  EXPECT_EQ(json["redone_ns"], (kLong - 3000) * kSecondNs);
+  EXPECT_EQ(json["set_up_ns"], 10 * kSecondNs);
+}
+
 TEST(Campaign, ALastStepAloneCanBeRedone) {
   const Read read = {{restarted(0, 30, false), restarted(29, 30, false)}};
   EXPECT_EQ(to_json(read.campaign)["redone_steps"], 1);

@@ -72,14 +72,25 @@ std::vector<std::string> notes_of(const Report& report) {
   return all;
 }
 
-double set_up_ns_of(const Series& series) {
-  if (series.moments.empty()) return 0;
-  const Moment& first = series.moments[0];
-  if (first.steps.first != 0 || first.by_clock) return 0;
+// Without a clock, a step that the series lacks is taken for an average one.
+double wall_ns_of(const query::Trace& trace, const Series& series, uint64_t step) {
+  if (trace.has_clock()) return static_cast<double>(trace.time_of(step).wall_ns);
+  const auto moment =
+      std::partition_point(series.moments.begin(), series.moments.end(),
+                           [&](const Moment& of) { return of.steps.end() <= step; });
+  if (moment != series.moments.end() && moment->steps.contains(step))
+    return moment->wall_ns / moment->steps.count;
+  return series.wall_ns / std::max<uint64_t>(series.saved_steps, 1);
+}
+
+double set_up_ns_of(const query::Trace& trace, const Series& series) {
+  if (series.moments.empty() || series.steps.first != 0 || !trace.windows({0, 1})[0].saved() ||
+      trace.block(0).cut() != query::Cut::kSteps)
+    return 0;
   const double usual_ns =
       median(mapped(series.moments, [](const Moment& of) { return of.wall_ns / of.steps.count; }));
   // Any step is a little longer or shorter than the usual one.
-  const double excess_ns = first.wall_ns - usual_ns * first.steps.count;
+  const double excess_ns = wall_ns_of(trace, series, 0) - usual_ns;
   return excess_ns > usual_ns ? excess_ns : 0;
 }
 
@@ -123,9 +134,9 @@ std::vector<query::StepTime> labelled_times(const query::Trace& trace) {
 }  // namespace
 
 Job::Job(const query::Subject& subject, size_t number, uint64_t first_step,
-         std::span<const Range<int64_t>> later_labels)
+         std::span<const Range<int64_t>> later_labels, const Effort& effort)
     : subject(&subject), number(number), first_step(first_step) {
-  const Report own(subject.trace, subject.selection);
+  const Report own(subject.trace, subject.selection, effort);
   steps = {first_step + own.series.steps.first, own.series.steps.count};
   report = to_json(own);
   wall_ns = own.series.wall_ns;
@@ -138,21 +149,20 @@ Job::Job(const query::Subject& subject, size_t number, uint64_t first_step,
     sightings.push_back(sighting_of(own, place, first_step));
   notes = notes_of(own);
   unreadable = own.series.unreadable;
-  const double own_set_up_ns = set_up_ns_of(own.series);
+  const double own_set_up_ns = set_up_ns_of(subject.trace, own.series);
   if (number > 1) set_up_ns = own_set_up_ns;
-
-  const uint64_t end = end_of_steps(subject.trace);
-  for (const Moment& moment : own.series.moments) {
-    for (uint64_t step = moment.steps.first; step < moment.steps.end() && !moment.by_clock;
-         ++step) {
-      const int64_t label = subject.trace.time_of(step).label;
-      const auto has_it = [&](Range<int64_t> of) { return label >= of.first && label < of.end(); };
-      if (step >= end || std::ranges::none_of(later_labels, has_it)) continue;
-      ++redone_steps;
-      // The set-up that is done again counts as that of the later job.
-      redone_ns +=
-          (moment.wall_ns - (moment.steps.first == 0 ? own_set_up_ns : 0)) / moment.steps.count;
-    }
+  if (later_labels.empty()) return;
+  // The series of a long job has only some of its steps, so these come from the trace.
+  for (const query::StepTime& time : labelled_times(subject.trace)) {
+    const auto has_it = [&](Range<int64_t> of) {
+      return time.label >= of.first && time.label < of.end();
+    };
+    if (!own.series.steps.contains(time.step) || std::ranges::none_of(later_labels, has_it))
+      continue;
+    ++redone_steps;
+    // The set-up that is done again counts as that of the later job.
+    redone_ns +=
+        wall_ns_of(subject.trace, own.series, time.step) - (time.step == 0 ? own_set_up_ns : 0);
   }
 }
 

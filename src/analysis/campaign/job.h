@@ -11,6 +11,7 @@
 
 #include "analysis/causes/account.h"
 #include "analysis/causes/finding.h"
+#include "analysis/sample/choice.h"
 #include "analysis/series/coverage.h"
 #include "query/analyst.h"
 
@@ -51,7 +52,7 @@ struct Sighting {
 struct Job {
   // `later_labels` are those that later jobs ran.
   Job(const query::Subject& subject, size_t number, uint64_t first_step,
-      std::span<const Range<int64_t>> later_labels);
+      std::span<const Range<int64_t>> later_labels, const Effort& effort);
 
   const query::Subject* subject;
   size_t number;        // From 1, among all the traces that were named.
