@@ -49,16 +49,15 @@ def check_decision(read: Reading) -> None:
     read.check("steps that are ticks", steps == 1 or not read.truth.by_ticks)
     read.near("time now", now, read.wall / steps)
     if decision["rebalancing"]:
-        saving = [report["remedies"][of] for of in ("least_saved_ns", "most_saved_ns")]
+        foot, top = (report["remedies"][of] for of in ("least_saved_ns", "most_saved_ns"))
     else:
-        told = [found for place in decision["findings"] for sentence in sentences(report["findings"][place]["brief"])
-                if (found := ONE_SAVING.fullmatch(sentence))]
-        saving = [sum(0 if of[3] else number(of[4]) for of in told), sum(number(of[6] or of[4]) for of in told)]
-        if len(decision["findings"]) > 1:  # Their sum is cut off at what is not work, and then reaches lower.
-            saving = [0, saving[1]]
-            most = at_best = None
-    saved = [read.wall - steps * number(of) for of in (found[6] or least, least)]
+        told = [one for place in decision["findings"] for sentence in sentences(report["findings"][place]["brief"])
+                if (one := ONE_SAVING.fullmatch(sentence))]
+        foot, top = sum(0 if of[3] else number(of[4]) for of in told), sum(number(of[6] or of[4]) for of in told)
+    less, more = (read.wall - steps * number(of) for of in (most or least, least))
     slack = ROUNDING * read.wall
-    read.check("time afterwards", saving[0] - slack <= saved[0] <= saved[1] <= saving[1] + slack
-               and (not (most or at_best) or saved[1] >= saving[1] - slack)
-               and (not most or saved[0] <= saving[0] + slack))
+    if len(decision["findings"]) > 1 and not decision["rebalancing"]:
+        # A sum is cut off at what is not work, and then reaches lower.
+        return read.check("time afterwards", less <= more <= top + slack)
+    read.check("time afterwards", foot - slack <= less <= more <= top + slack
+               and (not (most or at_best) or more >= top - slack) and (not most or less <= foot + slack))

@@ -15,8 +15,9 @@ constexpr double kShortestStepNs = 1e6;
 // does.
 constexpr size_t kParts = 8;
 
+constexpr std::string_view kPrefix = "MPI_";
 constexpr std::string_view kCollectives[] = {
-#define COLLECTIVE(Name, ...) "MPI_" #Name,
+#define COLLECTIVE(Name, ...) #Name,
 #define POLL(...)
 #define WAIT(...)
 #include "paths/calls.inc"
@@ -25,7 +26,8 @@ constexpr std::string_view kCollectives[] = {
 // Whether `--step-at` takes the name.
 bool is_collective_in_function(std::string_view name) {
   const size_t end = name.find(kInCaller);
-  return end != name.npos && std::ranges::count(kCollectives, name.substr(0, end)) > 0;
+  return end != name.npos && name.starts_with(kPrefix) &&
+         std::ranges::count(kCollectives, name.substr(kPrefix.size(), end - kPrefix.size())) > 0;
 }
 
 // Its phases then have the rest of its calls, so it would look rarer than it is.
