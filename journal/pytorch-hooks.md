@@ -82,4 +82,4 @@ A forked worker leaves by `os._exit`, and leaving a `with Pool()` block sends SI
 | Replacing `os._exit` in a worker that records | Chosen. It finishes only for `multiprocessing`'s own call with status 0, since the program's may be a watchdog's |
 | A Python handler of SIGTERM throughout a pool's worker | Not built. Python runs handlers between its instructions, so a task that hangs in C could no longer be ended |
 | That handler only between two tasks | Built first. A signal that came just before the worker blocked on its queue would have left it there for ever, and its parent too |
-| A handler in C, only between two tasks | Chosen. The pool's two queues tell when that is, through private names |
+| A handler in C, only between two tasks | Chosen. The pool's two queues tell when that is, through private names. It first lay in the recorder, whose test forbids it to touch signals, and now has a library of its own |

@@ -34,10 +34,15 @@ foreach(copy ${recorders})
   add_custom_command(OUTPUT ${copy} DEPENDS laggard_shared
                      COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:laggard_shared> ${copy})
 endforeach()
-add_custom_target(laggard_python_recorder DEPENDS ${recorders})
+add_library(laggard_termination MODULE termination.c)
+set_target_properties(laggard_termination PROPERTIES OUTPUT_NAME termination LIBRARY_OUTPUT_DIRECTORY ${package})
+set(termination ${startup}/_laggard_torch/libtermination.so)
+add_custom_command(OUTPUT ${termination} DEPENDS laggard_termination
+                   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:laggard_termination> ${termination})
+add_custom_target(laggard_python_recorder DEPENDS ${recorders} ${termination})
 add_dependencies(laggard_python laggard_python_recorder)
 add_dependencies(laggard laggard_python_recorder)
 
 install(DIRECTORY ${startup} DESTINATION ${CMAKE_INSTALL_LIBDIR}/laggard PATTERN __pycache__ EXCLUDE)
-install(TARGETS laggard_python laggard_analyst DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
+install(TARGETS laggard_python laggard_analyst laggard_termination DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
 install(FILES ${sources} ${package}/${recorder} DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)

@@ -16,7 +16,7 @@ class BuildReader(build_ext):
         build, jobs = Path(self.build_temp), str(len(os.sched_getaffinity(0)))
         subprocess.run(["cmake", "-S", str(ROOT), "-B", str(build), "-DLAGGARD_TESTS=OFF"], check=True)
         subprocess.run(["cmake", "--build", str(build), "--target", "laggard_python", "-j", jobs], check=True)
-        for name in ("libreader.so", "laggard-analyst", "liblaggard.so.1"):
+        for name in ("libreader.so", "laggard-analyst", "liblaggard.so.1", "libtermination.so"):
             shutil.copy(build / "python/laggard" / name, Path(self.build_lib) / "laggard")
 
 

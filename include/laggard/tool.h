@@ -59,10 +59,6 @@ LAGGARD_API void laggard_before_steps(void (*hook)(void));
  * program's handlers. NULL takes all that back, and amid such an exit it finishes at once. */
 LAGGARD_API void laggard_before_finish(void (*hook)(void));
 
-/* While it is wanted, SIGTERM finishes the recording before it ends the process. A handler of the
- * program's own stays as it is. The recording thread must make no recording call meanwhile. */
-LAGGARD_API void laggard_finish_if_terminated(int is_wanted);
-
 /* The number of the thread that set the recorder up, as gettid gives it, or 0. Any thread. */
 LAGGARD_API int laggard_thread(void);
 

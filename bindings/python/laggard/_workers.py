@@ -6,6 +6,8 @@ leaving a `with Pool()` block sends each of its workers SIGTERM.
 
 from __future__ import annotations
 
+import ctypes
+import functools
 import os
 import pickle
 import sys
@@ -30,19 +32,22 @@ def _exit(status: int) -> None:
 
 def _finish_if_ended_between_tasks(tasks: Any, results: Any, is_between_tasks: bool) -> None:
     """`tasks` and `results` are a pool's two queues, of which this worker has its own copies."""
+    # Python runs a handler of its own only between two instructions, which a blocked worker may never reach.
+    handler = ctypes.PyDLL(os.path.join(os.path.dirname(__file__), "libtermination.so"))
+    finish_if_terminated = functools.partial(handler.laggard_finish_if_terminated, library.laggard_finish)
     receive, send = tasks._reader.recv_bytes, results._writer.send_bytes
 
     def receive_task() -> Any:
         task = receive()
-        library.laggard_finish_if_terminated(task == pickle.dumps(None))  # That is the word to leave.
+        finish_if_terminated(task == pickle.dumps(None))  # That is the word to leave.
         return task
 
     def send_result(result: bytes) -> None:
-        library.laggard_finish_if_terminated(True)
+        finish_if_terminated(True)
         send(result)
 
     tasks._reader.recv_bytes, results._writer.send_bytes = receive_task, send_result
-    library.laggard_finish_if_terminated(is_between_tasks)
+    finish_if_terminated(is_between_tasks)
 
 
 def finish_with_worker() -> None:
