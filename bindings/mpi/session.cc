@@ -56,6 +56,7 @@ constinit int all_ranks = 0;
 // A program that finds the recorder's calls by dlsym shows its steps only as it ends them.
 constinit bool is_ending_step = false;
 constinit bool has_seen_own_step = false;
+constinit std::atomic<bool> has_been_at_place = false;
 constinit std::atomic<bool> has_lost_a_step = false;
 
 // The program may set the recorder up before it starts MPI.
@@ -136,7 +137,9 @@ const char* choose_step_call(const char* choice) {
 
 // The run would otherwise be one step.
 void turn_to_clock_if_never_at_place() {
-  if (step_call == paths::kNoCall || !step_place.has_caller() || laggard_ended_steps() > 0) return;
+  if (step_call == paths::kNoCall || !step_place.has_caller() || has_been_at_place ||
+      has_seen_own_step)
+    return;
   laggard_turn_to_clock();
   if (laggard_rank() == 0)
     std::fprintf(stderr,
@@ -368,7 +371,9 @@ void end_step_if_all_took_part(Word communicator, Language language, uint64_t re
     int error = 0;  // mpi_f08's communicator holds just the older bindings' integer.
     fortran_comm_size(communicator, &size, &error);
   }
-  if (size == all_ranks) end_step();
+  if (size != all_ranks) return;
+  has_been_at_place.store(true, std::memory_order_relaxed);
+  end_step();
 }
 
 // In the standard, level 0 turns profiling off and the others turn it on. A call that would change
