@@ -65,9 +65,9 @@ bool WatchedProcess::is_steady() {
     return Steadiness::Totals{static_cast<double>(meter.ticks) * file_->ns_per_tick,
                               static_cast<double>(meter.visits)};
   };
-  // The log must still hold all visits at the next look, even if they come twice as fast.
+  // The log must still hold all visits at the next look, even if they come a little faster.
   const uint64_t lately = log_.count() - std::exchange(visits_seen_, log_.count());
-  if (visits_seen_ - visits_looked_at_ + 2 * lately > VisitLog::kSafeVisits ||
+  if (visits_seen_ - visits_looked_at_ + lately + lately / 4 > VisitLog::kSafeVisits ||
       log_.present().ns() >= Steadiness::kMostChangeNs || log_.open_rest() || !may_be_steady() ||
       has_rising_path() || !collector_.has_only_few(kSamplesOfLook, is_usual) ||
       !steadiness_.holds(totals_of))
