@@ -41,7 +41,7 @@ int main(int count, char** words) {
   if (rounds < 1 || rounds > kMostRounds || laggard_init(0, 1) != LAGGARD_OK) return 2;
   int region = 0;
   for (int number = count > 2 ? atoi(words[2]) : 40; number > 0; --number) {
-    char name[16];
+    char name[32];
     snprintf(name, sizeof name, "region %d", number);
     region = laggard_region(name, LAGGARD_WORK);
     laggard_begin(region);

@@ -1,6 +1,6 @@
 // The recorder's clock: the processor's cycle counter where the kernel itself trusts it, and
 // CLOCK_MONOTONIC elsewhere. Ticks become nanoseconds once a piece, at the rate seen during that
-// piece, so there is no pause to calibrate and no drift. One thread at a time.
+// piece or just before it, so there is no pause to calibrate and no drift. One thread at a time.
 #pragma once
 
 #include <cstdint>

@@ -15,6 +15,7 @@ extern "C" unsigned __int128 __udivti3(unsigned __int128, unsigned __int128);
 namespace laggard {
 
 constinit Places publishing_places;
+constinit Places clock_places;
 
 namespace {
 
@@ -41,17 +42,22 @@ void add_linkage(Places& places, uintptr_t address) {
 
 }  // namespace
 
+// The C library asks the loader's data for the kernel's clock: see vdso(7).
+Places list_clock_places() {
+  Places places;
+  places.add_function(clock_gettime);
+  add_linkage(places, reinterpret_cast<uintptr_t>(clock_gettime));
+  add_linkage(places, getauxval(AT_BASE));
+  places.add(getauxval(AT_SYSINFO_EHDR), kPageBytes);
+  return places;
+}
+
 CallsPlaces list_own_places(const void* tools_data) {
   CallsPlaces own;
   own.timing.add(__start_laggard_recording, __stop_laggard_recording);
   add_linkage(own.timing, reinterpret_cast<uintptr_t>(&publishing_places));
   add_linkage(own.timing, reinterpret_cast<uintptr_t>(tools_data));
 
-  // The C library asks the loader's data for the kernel's clock: see vdso(7).
-  own.publishing.add_function(clock_gettime);
-  add_linkage(own.publishing, reinterpret_cast<uintptr_t>(clock_gettime));
-  add_linkage(own.publishing, getauxval(AT_BASE));
-  own.publishing.add(getauxval(AT_SYSINFO_EHDR), kPageBytes);
   own.publishing.add(&publishing_places, sizeof publishing_places);
   own.publishing.add_function(__udivti3);
   list_checksum(own.publishing);

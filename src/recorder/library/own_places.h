@@ -11,4 +11,8 @@ CallsPlaces list_own_places(const void* tools_data);
 // Empty until Recorder::prepare_process.
 [[gnu::visibility("hidden")]] extern constinit Places publishing_places;
 
+// Likewise for asking the kernel's clock.
+[[gnu::visibility("hidden")]] extern constinit Places clock_places;
+Places list_clock_places();
+
 }  // namespace laggard

@@ -108,6 +108,24 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
   publishing_places.fetch_lines();
 }
 
+[[gnu::noinline]] LAGGARD_RECORDS Clock::Reading PieceWriter::read_clock(bool is_cold) {
+  if (is_cold) {
+    clock_places.fetch_pages();
+    clock_places.fetch_lines();
+  }
+  const Clock::Reading now = clock_.read_both();
+  forecast_.note(now);
+  return now;
+}
+
+[[gnu::noinline]] LAGGARD_RECORDS void PieceWriter::charge_with_chore(uint16_t region,
+                                                                      int64_t now_ticks) {
+  if (now_ticks >= deadline_ticks_) return end_tick(book_still(region, now_ticks));
+  book(region, now_ticks);
+  chore_ticks_ = deadline_ticks_;
+  read_clock(/*is_cold=*/true);
+}
+
 [[gnu::noinline]] LAGGARD_RECORDS void PieceWriter::end_tick(Still still) {
   warm_up_publishing();
   ring_.grow_if_allowed();
@@ -115,7 +133,7 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
     return publish(Reason::kTick, still, Lack::kNone);
   }
   open_.is_overdue = 1;
-  deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
+  chore_ticks_ = deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
 }
 
 void PieceWriter::add_accounts_to(AfterStep& after, int64_t sign) const {
@@ -286,8 +304,13 @@ LAGGARD_PUBLISHES bool PieceWriter::append_open(const PieceHeader& piece, TickRa
 
 LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {
   mend_start();
-  const Clock::Reading now = clock_.read_both();
   const int64_t begin_ns = start_.ns - start_.drift_ns;
+  const bool is_cold = clock_.source() == ClockSource::kCycleCounter &&
+                       open_.last_ticks - start_.ticks > kCoolingTicks;
+  const std::optional<Clock::Reading> foretold =
+      is_cold ? forecast_.at(open_.last_ticks, {start_.ticks, begin_ns}, usual_rate_)
+              : std::nullopt;
+  const Clock::Reading now = foretold ? *foretold : read_clock(is_cold);
   const TickRate rate = clock_.rate({start_.ticks, begin_ns}, now);
   const int64_t end_ns = std::max(now.ns - rate.to_ns(now.ticks - open_.last_ticks), begin_ns);
 
@@ -297,7 +320,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.unbalanced = unbalanced_;
   piece.step = start_.step;
   piece.label = label_;
-  piece.end_unix_ns = clock_.unix_ns();
+  piece.end_unix_ns = now.ns + clock_.unix_ahead_ns();
   piece.begin_ns = start_.ns;
   piece.end_ns = end_ns + start_.drift_ns;
   piece.still_ns = std::min(rate.to_ns(open_.still_part(still.ticks)), end_ns - begin_ns);
@@ -331,6 +354,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   if (merged && (was_in_haste || start_.in_haste != 0)) start_.hasty_head = ring_.head();
   start_.begins_step = ends_step;
   start_piece(piece.end_ns + take_drift(), piece.end_unix_ns, now);
+  if (foretold && forecast_.wants_reading(now.ns)) chore_ticks_ = INT64_MIN;
   reach(Stage::kNone);
 }
 
@@ -417,7 +441,7 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
     const int64_t left_ns = tick_end(run_ns, start_.tick_level) - run_ns + kLateByNs;
     deadline_ticks_ = start_.ticks + usual_rate_.to_ticks(left_ns);
   }
-  start_.deadline_ticks = deadline_ticks_;
+  start_.deadline_ticks = chore_ticks_ = deadline_ticks_;
   show_start();
 }
 

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "laggard/tool.h"
-#include "recorder/library/clock.h"
+#include "recorder/library/clock_forecast.h"
 #include "recorder/library/region_table.h"
 #include "recorder/library/ring_writer.h"
 #include "recorder/library/step_meter.h"
@@ -30,6 +30,12 @@ class PieceWriter {
   void charge(uint16_t region, int64_t now_ticks) {
     if (now_ticks >= deadline_ticks_) [[unlikely]]
       return end_tick(book_still(region, now_ticks));
+    book(region, now_ticks);
+  }
+  // The same for a call that does little else, and so has the time to read the clock.
+  void charge_at_leisure(uint16_t region, int64_t now_ticks) {
+    if (now_ticks >= chore_ticks_) [[unlikely]]
+      return charge_with_chore(region, now_ticks);
     book(region, now_ticks);
   }
 
@@ -153,7 +159,9 @@ class PieceWriter {
   bool clock_cuts() const { return header().asked_level.load(std::memory_order_relaxed) != 0; }
   size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
   void warm_up_publishing() const;
+  void charge_with_chore(uint16_t region, int64_t now_ticks);
   void end_tick(Still still);
+  Clock::Reading read_clock(bool is_cold);
   AfterStep& after_step() const {
     return *part_of<AfterStep>(ring_.header(), RingOffsets(max_regions_).after_step);
   }
@@ -189,6 +197,7 @@ class PieceWriter {
   Account* accounts_;
   uint64_t* far_marks_;
   int64_t deadline_ticks_ = INT64_MAX;
+  int64_t chore_ticks_ = INT64_MAX;  // That, unless the clock is to be read.
   // No region has had more added: in the open piece, and in the earlier ones of its step.
   uint64_t most_added_ns_ = 0;
   uint64_t added_before_ns_ = 0;
@@ -199,6 +208,7 @@ class PieceWriter {
 
   Clock clock_;
   TickRate usual_rate_;
+  ClockForecast forecast_{clock_.read_both()};
   PieceStart start_{};  // The agent reads a copy.
   // On the wall clock. At first it lies far from any count of ticks.
   Clock::Reading handed_in_{INT64_MIN / 2, 0};

@@ -200,10 +200,23 @@ int set_count_early(int count, int64_t n) {
   return LAGGARD_OK;
 }
 
+// The way to the recorder leads over two cold pages, and its own is found meanwhile.
+[[gnu::always_inline]] inline void warm_up_recorder() {
+  warm_up(&publishing_places, 1);
+  if (const OpenPiece* open = open_piece.load(std::memory_order_relaxed)) {
+    warm_up(&open->last_ticks, 1);
+    warm_up(
+        reinterpret_cast<const char*>(open) + (RingOffsets::kRecorder - offsetof(RingHeader, open)),
+        1);
+  }
+}
+
 // Losing an end of step would shift all later ones, so that is worth a message.
 [[gnu::always_inline]] inline Recorder* recording_for_step() {
   warm_up_function(before_step != nullptr ? before_step : laggard_step);
   if (tools_places != nullptr) warm_up(tools_places, sizeof(CallsPlaces));
+  if (const OpenPiece* open = open_piece.load(std::memory_order_relaxed))
+    warm_up(open, RingOffsets::kAccounts - offsetof(RingHeader, open));
   publishing_places.fetch_pages();
   Recorder* const recording = own_recorder();
   if (recording == nullptr && stage == Stage::kRecording) {
@@ -280,7 +293,7 @@ LAGGARD_NAMES int laggard_region(const char* name, int kind) {
 }
 
 LAGGARD_RECORDS void laggard_begin(int region) {
-  laggard::warm_up(&laggard::publishing_places, 1);
+  laggard::warm_up_recorder();
   PASS_ON(begin, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
@@ -293,7 +306,7 @@ void laggard_begin_lasting(int region) {
 }
 
 LAGGARD_RECORDS void laggard_end(int region) {
-  laggard::warm_up(&laggard::publishing_places, 1);
+  laggard::warm_up_recorder();
   PASS_ON(end, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->end(region);

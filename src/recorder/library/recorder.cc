@@ -43,6 +43,7 @@ void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
   dl_iterate_phdr(map_in_own_code, nullptr);
   publishing_places = list_own_places(nullptr).publishing;
+  clock_places = list_clock_places();
   Options options;
   options.ring_bytes = 256;
   options.max_regions = options.name_bytes = 1;

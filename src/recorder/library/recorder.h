@@ -165,7 +165,7 @@ class Recorder {
       if (now_ticks - open_.last_ticks < held_ticks_) return;
       held_ticks_ = 0;
     }
-    pieces_.charge(current(), now_ticks);
+    pieces_.charge_at_leisure(current(), now_ticks);
   }
   uint32_t wanted_growth() const;
   int add_to(int number, int64_t value);
