@@ -26,6 +26,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [many-regions](many-regions.md): A ring takes memory as regions are named, and a step visits only those that it entered.
 - [counts](counts.md): A count is summed like a time, and is predicted from the times.
 - [bytes-sent](bytes-sent.md): What the MPI library counts, and why that is off by default.
+- [calls-and-partners](calls-and-partners.md): Each site's calls travel as sums since the start, and large communication is a finding.
 - [steady-time](steady-time.md): No duration comes from the calendar.
 - [groups](groups.md): Ranks are compared only with those that do the same job.
 - [mpi-wrappers](mpi-wrappers.md): One library wraps every MPI.

@@ -18,7 +18,7 @@ module laggard
   public :: laggard_init, laggard_rank, laggard_region, laggard_begin, laggard_begin_lasting
   public :: laggard_end, laggard_outside, laggard_add, laggard_label, laggard_step
   public :: laggard_step_within, laggard_finish, laggard_set, laggard_size
-  public :: laggard_count, laggard_count_set, laggard_count_add
+  public :: laggard_count, laggard_count_set, laggard_count_add, laggard_neighbours
 
   integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1, LAGGARD_UNDECIDED = 3
   integer, parameter, public :: LAGGARD_OK = 0, LAGGARD_OFF = -1, LAGGARD_INVALID = -2, &
@@ -139,6 +139,12 @@ module laggard
       import
       integer(c_int), value :: count
       integer(c_int64_t), value :: n
+    end function
+
+    integer(c_int) function c_neighbours(region, ranks, count) bind(C, name="laggard_neighbours")
+      import
+      integer(c_int), value :: region, count
+      integer(c_int), intent(in) :: ranks(*)
     end function
 
     integer(c_int) function c_count_add(count, n) bind(C, name="laggard_count_add")
@@ -267,6 +273,22 @@ contains
     call terminate(name, terminated)
     count = c_count(terminated)
   end function
+
+  ! Without ranks, the wait is for all.
+  subroutine laggard_neighbours(region, ranks, status)
+    integer, intent(in) :: region
+    integer(c_int), intent(in), optional, contiguous :: ranks(:)
+    integer, intent(out), optional :: status
+    integer(c_int), parameter :: everyone = -1, none(1) = 0
+    integer :: outcome
+
+    if (present(ranks)) then
+      outcome = c_neighbours(int(region, c_int), ranks, size(ranks, kind=c_int))
+    else
+      outcome = c_neighbours(int(region, c_int), none, everyone)
+    end if
+    if (present(status)) status = outcome
+  end subroutine
 
   subroutine count_set_int64(count, n, status)
     integer, intent(in) :: count

@@ -23,7 +23,6 @@ namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local CallTimer* timer = nullptr;
 constinit std::atomic<const OwnPathFile*> path_file = nullptr;
-constinit uint8_t request_bytes = 0;
 constinit uint8_t step_call = paths::kNoCall;
 
 namespace {
@@ -66,9 +65,6 @@ const char* variable(const char* name, const char* otherwise) {
   const char* text = std::getenv(name);
   return text != nullptr && *text != '\0' ? text : otherwise;
 }
-
-constexpr Word kMpichWorld = 0x44000000;  // Also Cray's, Intel's and MVAPICH's.
-constexpr Word kStandardWorld = 0x101;
 
 // MPI_COMM_WORLD in the three families of binary interfaces, or zero in any other.
 Word world() {
@@ -222,7 +218,7 @@ void stop_timing() {
   path_file = nullptr;
 }
 
-void start_timing(const char* folder) {
+void start_timing(const char* folder, Model model) {
   // A wrapper's first call must not wait for its page, which may lie on a shared file system.
   for_each_object([](const LoadedObject& object) {
     if (object.is_this_library()) object.map_in_code();
@@ -231,9 +227,11 @@ void start_timing(const char* folder) {
   if (memory == nullptr || !own_file.create(folder)) return;
 
   timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
-  if (const Word handle = world()) {
-    request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
+  const Word handle = world();
+  learn_interface(handle, /*has_world=*/model == Model::kWorld);
+  if (handle != 0) {
     timer->files().set_null(null_request_beside(handle));
+    timer->traffic().partners().set_null(null_request_beside(handle));
   }
   all_ranks = laggard_size();
   path_file = &own_file;
@@ -294,7 +292,7 @@ void start(Model model) {
       ((links_recorder && !links_this_library) || (laggard_rank() >= 0 && !has_kokkos_tool()));
   owns_recorder = !is_guest && start_recorder(model, unasked);
   yields_recorder = owns_recorder && unasked && !links_this_library;
-  if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
+  if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "", model);
   if (timer == nullptr || model != Model::kWorld) return;
   has_tool = has_tool_before_finalize();
   if (const Word self = self_beside(world()); call_back_in_finalize<finish_after_callbacks>(self))

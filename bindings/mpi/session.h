@@ -4,16 +4,12 @@
 
 #include <cstdint>
 
+#include "call_number.h"
 #include "call_timer.h"
 #include "loaded_object.h"
 
 namespace laggard::mpi {
 
-// Any argument of an MPI call. All are integers or pointers, and each fills one register or stack
-// slot, so they can be passed on without knowing which MPI the program was built with.
-using Word = uintptr_t;
-
-enum class Language : uint8_t { kC, kFortran };
 // MPI_Init makes a world. MPI_Session_init does not.
 enum class Model : uint8_t { kWorld, kSessions };
 
@@ -21,8 +17,6 @@ enum class Model : uint8_t { kWorld, kSessions };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local CallTimer* timer;
 // Set for all threads, for as long.
 extern constinit std::atomic<const OwnPathFile*> path_file;
-// The size of an MPI_Request in C, or zero if that is not known.
-extern constinit uint8_t request_bytes;
 // The number of the collective that ends steps, or kNoCall.
 extern constinit uint8_t step_call;
 

@@ -8,8 +8,10 @@
 
 #include "forks.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/analyst.h"
+#include "query/calls.h"
 #include "query/campaign.h"
 #include "query/counts.h"
 #include "query/describe.h"
@@ -301,6 +303,13 @@ std::string history(const Trace& trace, const Selection& selection) {
   return rows.dump();
 }
 
+std::string calls(const Trace& trace, const Selection& selection) {
+  const RankCalls calls = read_calls(trace, selection.ranks);
+  return nlohmann::ordered_json{{"sites", mapped(calls.sites, describe_site)},
+                                {"limits", limits_of(calls)}}
+      .dump();
+}
+
 std::string gaps(const Trace& trace, const Selection& selection) {
   auto gaps = nlohmann::ordered_json::array();
   for (const Window& window : trace.windows(selection.steps)) {
@@ -331,6 +340,7 @@ Question question_called(std::string_view name) {
       {"hosts", hosts},
       {"weights", weights},
       {"history", history},
+      {"calls", calls},
       {"gaps", gaps},
       {"blocks", blocks},
       {"interference", interference},

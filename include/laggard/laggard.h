@@ -43,12 +43,15 @@ enum { LAGGARD_WORK = 0, LAGGARD_WAIT = 1, LAGGARD_UNDECIDED = 3 };
 /* As the rank and size: take both from the variables that mpirun or srun set. */
 enum { LAGGARD_AUTO = -1 };
 
+/* As a number of neighbours: all ranks. */
+enum { LAGGARD_EVERYONE = -1 };
+
 /* Results. Failures are negative, and the program may carry on after any of them. */
 enum {
   LAGGARD_OK = 0,
   LAGGARD_OFF = -1,     /* Nothing is being recorded here. */
   LAGGARD_INVALID = -2, /* An argument is out of range. The call changed nothing. */
-  LAGGARD_FULL = -3,    /* There is no room for another region or count. */
+  LAGGARD_FULL = -3,    /* There is no room for another region, count or neighbour. */
   LAGGARD_TAKEN = -4,   /* Another process or launch has already recorded in this place. */
   LAGGARD_SYSTEM = -5   /* The ring could not be made; errno says why. */
 };
@@ -117,6 +120,11 @@ LAGGARD_API int laggard_count_set(int count, int64_t n);
  * refuse a negative number, and one past 2^47 - 1 in this step. */
 LAGGARD_API int laggard_count_add(int count, int64_t n);
 
+/* From this step on, the wait `region` is for these ranks: up to 256, in each of up to 16 waits.
+ * For a collective of all, give NULL and LAGGARD_EVERYONE. A call that changes nothing costs
+ * nothing in the trace. The first few that do may each take a page of memory. */
+LAGGARD_API int laggard_neighbours(int region, const int* ranks, int count);
+
 /* Gives the current step the application's own number. Later steps count on from it. */
 LAGGARD_API void laggard_label(int64_t label);
 
@@ -148,6 +156,8 @@ LAGGARD_API int laggard_recorder_add(laggard_recorder* recorder, int region, int
 LAGGARD_API int laggard_recorder_count(laggard_recorder* recorder, const char* name);
 LAGGARD_API int laggard_recorder_count_set(laggard_recorder* recorder, int count, int64_t n);
 LAGGARD_API int laggard_recorder_count_add(laggard_recorder* recorder, int count, int64_t n);
+LAGGARD_API int laggard_recorder_neighbours(laggard_recorder* recorder, int region,
+                                            const int* ranks, int count);
 LAGGARD_API void laggard_recorder_label(laggard_recorder* recorder, int64_t label);
 LAGGARD_API void laggard_recorder_step(laggard_recorder* recorder);
 

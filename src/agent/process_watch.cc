@@ -10,6 +10,7 @@
 namespace laggard::tree {
 namespace {
 
+constexpr net::Time kLongestPauseOfTraffic = 10min;
 // A sample costs a few microseconds for each thread, and a list of them several times as much.
 constexpr net::Time kSamplePause = 50ms;
 constexpr net::Time kLongestListingPause = 60s;
@@ -193,7 +194,9 @@ void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool le
   });
   if (!leaf_is_current) told_through_ = 0;
   const bool new_interval = !intervals_.empty() && intervals_.back().first_step() >= told_through_;
-  if (leaf_is_current && !new_interval && ended_ == told_ended_ && !in_full) return;
+  const bool has_new_end =
+      ended_ != told_ended_ || (ended_ && status.has_final_names != told_final_names_);
+  if (leaf_is_current && !new_interval && !has_new_end && !in_full) return;
   wire::Observation& observation = *batch.mutable_observation();
   observation.set_group(std::string(status.group));
   observation.set_executable(std::string(status.executable));
@@ -205,13 +208,26 @@ void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool le
   }
   told_through_ = open_step_;
   told_ended_ = ended_;
+  told_final_names_ = status.has_final_names;
 }
 
-void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation) {
-  for (const RegionCalls& region : calls) {
+bool ProcessWatch::owes_partners(Ring& ring, bool leaf_is_current) {
+  if (!leaf_is_current) told_partners_ = 0;
+  return ring.partners_stamp() != told_partners_;
+}
+
+// The list of call sites is long, and the trace stores a running process's ever more rarely.
+void ProcessWatch::add_calls(Ring& ring, net::Time now, wire::Observation& observation) {
+  for (const RegionCalls& region : ring.calls()) {
     observation.add_calls(region.count);
     observation.add_shortest_call_ns(region.shortest_ns);
   }
+  const uint64_t stamp = ring.partners_stamp();
+  if (std::exchange(told_partners_, stamp) == stamp && !ended_ &&
+      now - told_traffic_at_ < std::min((now - first_seen_at_) / 4, kLongestPauseOfTraffic))
+    return;
+  observation.set_traffic(ring.traffic());
+  told_traffic_at_ = now;
 }
 
 }  // namespace laggard::tree

@@ -27,6 +27,10 @@ class ProcessWatch {
   // `leaf_is_current`, that has every interval from step `released` on.
   void describe(const RingStatus& status, uint64_t released, bool leaf_is_current, bool in_full,
                 net::Time now, wire::Rows::Batch& batch);
+  // Whether the leaf lacks partners that the process has stated. They must come before their rows.
+  bool owes_partners(Ring& ring, bool leaf_is_current);
+  // Adds what the ring has counted to an observation that describe() has made.
+  void add_calls(Ring& ring, net::Time now, wire::Observation& observation);
   // Whether its counts should be read now: it lost time of late, or is unusually quiet.
   bool is_suspect(const RingStatus& status) const;
   // As the last reading of its counts showed.
@@ -90,8 +94,9 @@ class ProcessWatch {
   std::deque<wire::Observation::Interval> intervals_;
   uint64_t told_through_ = 0;  // The leaf has been sent the intervals that start below this step.
   bool told_ended_ = false;
+  bool told_final_names_ = true;
+  net::Time told_traffic_at_{};
+  uint64_t told_partners_ = 0;
 };
-
-void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation);
 
 }  // namespace laggard::tree

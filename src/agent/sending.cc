@@ -212,8 +212,10 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_dropped_until(status.dropped_until);
     batch.set_freed_until(freed_until(status, schedule_, plan_.released()));
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
-    source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);
-    if (batch.has_observation()) add_calls(source.ring->calls(), *batch.mutable_observation());
+    const bool has_news = source.watch.owes_partners(*source.ring, stream.in_step) || in_full;
+    source.watch.describe(status, plan_.released(), stream.in_step, has_news, now, batch);
+    if (batch.has_observation())
+      source.watch.add_calls(*source.ring, now, *batch.mutable_observation());
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min({share, steps_to_send(stream, source, status),
                               source.told_steps - std::min(source.told_steps, source.next_step)}));

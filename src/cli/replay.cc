@@ -56,6 +56,9 @@ void define(CLI::App& app, Flags& flags) {
                "Keep the rows of a CSV file that look like totals of the others");
   add_value(app, "--counts", "NAME=FILE", flags.options.counts,
             "A count, such as cells, from a .npy array (steps, ranks); repeatable");
+  add_value(app, "--neighbours", "WAIT=FILE", flags.options.neighbours,
+            "Whom that wait is for: a .npy array (ranks, n) or (steps, ranks, n), or all; "
+            "repeatable");
   flags.playback.add_to(app);
   add_value(app, "--host-file", "FILE", flags.options.host_file,
             "Each rank's host: a Slurm node list, an MPI host file, or a line for each")

@@ -26,14 +26,18 @@ void TraceFlags::add_selection_to(CLI::App& app) {
   add_value(app, "--steps", "RANGE", selection_.steps,
             "Only these steps or times: 7, 100-199, 100-, 90s-2min, 1:30-2:00, last:10min, or by "
             "the program's own numbers label:43200-43300");
+  add_ranks_to(app);
+  add_value(app, "--regions", "LIST", selection_.regions,
+            "Only these regions, by name or column: ice,halo or 0-3");
+}
+
+void TraceFlags::add_ranks_to(CLI::App& app) {
   add_value(app, "--ranks", "LIST", selection_.ranks,
             "Only these ranks: 0-31,64, or with --grid 3-5x10-12");
   add_value(app, "--grid", "SHAPE", selection_.grid,
             "The ranks lie in so many rows and columns: 32x48 or 4x32x48");
   add_value(app, "--group", "NAME", selection_.group,
             "Only this group of ranks, with figures of it alone");
-  add_value(app, "--regions", "LIST", selection_.regions,
-            "Only these regions, by name or column: ice,halo or 0-3");
 }
 
 std::string TraceFlags::name() const {

@@ -20,6 +20,8 @@ class TraceFlags {
   void add_later_to(CLI::App& app);
   // Adds --steps, --ranks, --grid, --group and --regions.
   void add_selection_to(CLI::App& app);
+  // Only --ranks, --grid and --group.
+  void add_ranks_to(CLI::App& app);
 
   // Warns of any damage. Throws Error if there is no such trace.
   query::Trace open() const { return open(name()); }

@@ -20,5 +20,8 @@ std::unique_ptr<Source> open_npy(boost::interprocess::mapped_region file,
                                  const ReplayOptions& options);
 // An array of whole numbers, with the steps and ranks of `timings`. It has no name yet.
 CountSource open_npy_count(boost::interprocess::mapped_region file, const Source& timings);
+// An array of ranks with the shape (ranks, n) or (steps, ranks, n), in which a negative number is
+// none. It has no region yet.
+NeighbourSource open_npy_neighbours(boost::interprocess::mapped_region file, const Source& timings);
 
 }  // namespace laggard::importer

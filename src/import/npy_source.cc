@@ -1,7 +1,5 @@
 #include "import/formats.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -11,6 +9,7 @@
 #include <string_view>
 
 #include "import/csv_number.h"
+#include "import/npy_header.h"
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -22,38 +21,6 @@ namespace {
 constexpr double kLeastPlainNs = 1000;
 
 namespace ipc = boost::interprocess;
-
-constexpr std::string_view kMagic = "\x93NUMPY";
-constexpr size_t kMaxHeaderBytes = 8192;
-
-struct Array {
-  std::string type;  // Such as "u4", without the byte order.
-  bool big_endian = false;
-  bool fortran_order = false;
-  std::string shape;      // As Python writes it.
-  bool is_count = false;  // Then it has one "region", and whole numbers in place of times.
-  uint64_t steps = 0;
-  uint64_t ranks = 0;
-  uint64_t regions = 0;
-  std::string_view data;
-};
-
-// Splits off the text of the header, leaving the data in `file`.
-std::string take_header(std::string_view& file) {
-  if (!file.starts_with(kMagic)) throw Error("this is not a .npy file");
-  if (file.size() < 12) throw Error("the file is cut off inside its header");
-  const auto* const bytes = reinterpret_cast<const unsigned char*>(file.data());
-  const int version = bytes[6];
-  if (version < 1 || version > 3) throw Error(".npy version {} is unknown", version);
-  const size_t start = version == 1 ? 10 : 12;
-  const size_t length = version == 1 ? boost::endian::load_little_u16(bytes + 8)
-                                     : boost::endian::load_little_u32(bytes + 8);
-  if (length > kMaxHeaderBytes) throw Error("the header is not that of a plain array of numbers");
-  if (file.size() < start + length) throw Error("the file is cut off inside its header");
-  std::string header(file.substr(start, length));
-  file.remove_prefix(start + length);
-  return header;
-}
 
 void read_shape(Array& array) {
   static const std::regex three(R"(\( *(\d{1,18})L?, *(\d{1,18})L?, *(\d{1,18})L?,? *\))");
@@ -84,24 +51,6 @@ void read_shape_of_count(Array& array, const Source& timings) {
   array.steps = timings.steps();
   array.ranks = timings.ranks();
   array.regions = 1;
-}
-
-Array parse(std::string_view file) {
-  static const std::regex type(R"(['"]descr['"] *: *['"]([<>|=]?)([\w\[\]]{1,16})['"])");
-  static const std::regex order(R"(['"]fortran_order['"] *: *(True|False))");
-  static const std::regex shape(R"(['"]shape['"] *: *(\([\d, L]*\)))");
-  const std::string header = take_header(file);
-  Array array;
-  std::smatch parts;
-  if (!std::regex_search(header, parts, order)) throw Error("the header gives no memory order");
-  array.fortran_order = parts[1] == "True";
-  if (!std::regex_search(header, parts, type)) throw Error("the array holds no plain numbers");
-  array.big_endian = parts[1] == ">";
-  array.type = parts[2];
-  if (!std::regex_search(header, parts, shape)) throw Error("the header gives no shape");
-  array.shape = parts[1];
-  array.data = file;
-  return array;
 }
 
 template <typename Value>
@@ -301,10 +250,8 @@ std::unique_ptr<Source> open_array(ipc::mapped_region file, const Array& array,
 
 }  // namespace
 
-bool is_npy(std::string_view file) { return file.starts_with(kMagic); }
-
 std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& given) {
-  Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  Array array = parse_npy({static_cast<const char*>(file.get_address()), file.get_size()});
   read_shape(array);
   // A timedelta64 has its own unit.
   ReplayOptions options = given;
@@ -318,7 +265,7 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& g
 }
 
 CountSource open_npy_count(ipc::mapped_region file, const Source& timings) {
-  Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  Array array = parse_npy({static_cast<const char*>(file.get_address()), file.get_size()});
   read_shape_of_count(array, timings);
   const std::shared_ptr<const Source> numbers = open_array(std::move(file), array, {Region{}}, {});
   for (uint64_t step = 0; step < timings.steps(); ++step) {

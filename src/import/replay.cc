@@ -13,6 +13,7 @@
 #include "model/error.h"
 #include "model/region_numbers.h"
 #include "model/text.h"
+#include "recorder/library/partner_log.h"
 
 namespace laggard::importer {
 namespace {
@@ -49,6 +50,29 @@ auto open_mapped(const std::filesystem::path& path, Open open) {
   } catch (const std::exception& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
+}
+
+NeighbourSource open_neighbours(const std::string& choice, const Source& timings) {
+  const size_t mark = choice.find('=');
+  if (mark == choice.npos)
+    throw Error("--neighbours takes WAIT=FILE.npy or WAIT=all, not {}", in_quotes(choice));
+  const Range<size_t> columns =
+      find_columns(timings.regions(), choice.substr(0, mark), "--neighbours");
+  if (columns.count != 1 || timings.regions()[columns.first].kind != RegionKind::kWait)
+    throw Error("--neighbours: {} is not one wait", in_quotes(choice.substr(0, mark)));
+  if (std::ranges::count(timings.neighbours, columns.first, &NeighbourSource::region) > 0)
+    throw Error("--neighbours names {} twice", in_quotes(choice.substr(0, mark)));
+  if (timings.neighbours.size() == PartnerLog::kMostWaits)
+    throw Error("--neighbours can be given for {} waits at most", PartnerLog::kMostWaits);
+  const std::string path = choice.substr(mark + 1);
+  NeighbourSource source;
+  if (path != "all") {
+    source = open_mapped(path, [&](ipc::mapped_region mapped) {
+      return open_npy_neighbours(std::move(mapped), timings);
+    });
+  }
+  source.region = columns.first;
+  return source;
 }
 
 CountSource open_count(const std::string& choice, const Source& timings) {
@@ -138,6 +162,8 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
   for (const std::string& choice : options.counts)
     source->counts.push_back(open_count(choice, *source));
   check_counts(source->counts);
+  for (const std::string& choice : options.neighbours)
+    source->neighbours.push_back(open_neighbours(choice, *source));
   if (!options.host_file.empty())
     source->hosts = read_host_file(options.host_file, *source, options.tell);
   return source;

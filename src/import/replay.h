@@ -22,10 +22,11 @@ struct ReplayOptions {
   std::vector<std::string> timer_columns = {};  // Each holds the times of one region.
   std::vector<std::string> ignored_columns = {};
   std::vector<std::string> count_columns = {};
-  std::filesystem::path host_file = {};  // A line for each rank.
-  std::vector<std::string> counts = {};  // Each is "NAME=FILE.npy".
-  std::string times = {};                // "own", or "running" for totals since the first step.
-  std::string total = {};                // The column or region that holds all the others.
+  std::filesystem::path host_file = {};      // A line for each rank.
+  std::vector<std::string> counts = {};      // Each is "NAME=FILE.npy".
+  std::vector<std::string> neighbours = {};  // Each is "WAIT=FILE.npy" or "WAIT=all".
+  std::string times = {};                    // "own", or "running" for totals since the first step.
+  std::string total = {};                    // The column or region that holds all the others.
   // "once" or "add": for a count that stands in several rows of one step, rank and region.
   std::string repeated_counts = {};
   bool no_totals = false;  // No region, step or rank is a total, though it may look like one.

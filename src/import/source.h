@@ -22,6 +22,14 @@ struct CountSource {
   std::function<void(uint64_t step, RankRange ranks, std::span<int64_t> line)> read;
 };
 
+// Whom one wait is for.
+struct NeighbourSource {
+  size_t region = 0;
+  bool changes = false;  // Or else they are those of step 0 throughout.
+  // Empty if it is for all ranks. Otherwise it replaces the list, and cannot fail.
+  std::function<void(uint64_t step, uint32_t rank, std::vector<int>& ranks)> read{};
+};
+
 class Source {
  public:
   virtual ~Source() = default;
@@ -56,6 +64,7 @@ class Source {
   void read_count(size_t count, uint64_t step, RankRange ranks, std::span<int64_t> line) const;
 
   std::vector<CountSource> counts;
+  std::vector<NeighbourSource> neighbours;
   // About how long a step of the run that it stands for takes. Zero if that is unknown.
   int64_t step_ns = 0;
   // Each rank's number in the user's file. Empty if they are the same.

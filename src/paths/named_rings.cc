@@ -121,6 +121,16 @@ class NamedRing final : public Ring {
     return named_ ? named_->translator.calls() : std::vector<RegionCalls>{};
   }
 
+  std::string traffic() override {
+    // Two messages end to end read as one.
+    std::string stated = ring_->traffic();
+    if (!named_) return stated;
+    if (!named_->site_names) return {};
+    return stated +
+           read_traffic(*named_->site_names, named_->rank, named_->ranks, named_->exchange->ended);
+  }
+  uint64_t partners_stamp() override { return ring_->partners_stamp(); }
+
   std::vector<int64_t> unreleased_time() override {
     std::vector<int64_t> ns = ring_->unreleased_time();
     if (!named_ || ns.empty()) return ns;
@@ -144,6 +154,8 @@ class NamedRing final : public Ring {
     std::shared_ptr<Exchange> exchange;
     std::string sent_regions = read_note(with_suffix(exchange->path_file, kRegionsSuffix));
     Translator translator{unpack_regions(sent_regions)};
+    uint32_t rank = 0;
+    uint32_t ranks = 0;
     std::string packed_ring_regions{};
     int64_t unix_ahead_ns = 0;
     int64_t good_through_ns = 0;
@@ -152,6 +164,7 @@ class NamedRing final : public Ring {
     Schedule schedule{};
     std::map<uint64_t, int64_t> ends_ns{};  // Of the rows before these steps, which have been read.
     int64_t released_ns = 0;
+    std::shared_ptr<const SiteNames> site_names{};
     std::optional<OthersBytes> others_bytes{};
     bool has_sought_bytes = false;
   };
@@ -164,6 +177,8 @@ class NamedRing final : public Ring {
       const fs::path path_file = namer_->folder() / name->path_file;
       fetch_from_first_launch(path_file);
       named_.reset(new Named{std::shared_ptr<Exchange>(new Exchange{path_file, given_shares_})});
+      named_->rank = status.rank;
+      named_->ranks = status.ranks;
       learn_names(status);
       namer_->watch(named_->exchange);
       return;
@@ -178,6 +193,7 @@ class NamedRing final : public Ring {
       namer_->hurry();
     }
     if (status.ending) status.ending->in_mpi_finalize = exchange.has_called_finalize;
+    named.site_names = exchange.site_names;
     exchange.released_ns = named.released_ns;
     exchange.open_region = status.open_region;
     const size_t sent = named.translator.regions().size();

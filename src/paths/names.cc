@@ -12,6 +12,8 @@ constexpr double kSmallestShare = 0.005;
 // Past this many regions, the share that it takes doubles with each so many more.
 constexpr size_t kPlentyOfRegions = 64;
 constexpr double kRegionsPerDoubling = 24;
+// Small waits look for a pool in so many functions around them.
+constexpr size_t kDeepestPool = 8;
 // Each change makes the trace store its table of regions again, so errors are stated with room to
 // grow, and all at once.
 constexpr double kRoomOfErrors = 1.2;
@@ -168,6 +170,37 @@ void Names::offer(Name& name, double share) {
     admit(name);
 }
 
+Name* Names::pool_around(const Name& wait) {
+  if (wait.region.kind != RegionKind::kWait || wait.region.is_undecided()) return nullptr;
+  const bool is_pool = wait.region.name.starts_with(kOtherWaits);
+  if (const std::string& own = wait.region.parent; !own.empty()) {
+    return is_pool ? nullptr
+                   : intern({{std::string(kOtherWaits) + kInCaller + own, RegionKind::kWait, own}});
+  }
+  const Name* function = wait.made_by;
+  if (function != nullptr && (is_pool || !function->number)) function = enclosing_region(*function);
+  if (function == nullptr) return nullptr;
+  return within(other_region(RegionKind::kWait), *admitted_[function->number.value_or(0)]);
+}
+
+// Functions may call each other, so the way outwards need not end.
+void Names::offer_small_waits(const ByName& shares) {
+  ByName small;
+  for (const auto& [name, share] : shares) {
+    if (!name->number && name->undivided == nullptr) small[name] = share;
+  }
+  ByName pooled;
+  for (size_t depth = 0; depth < kDeepestPool && !small.empty(); ++depth) {
+    for (const auto& [name, share] : std::exchange(small, {})) {
+      if (Name* pool = pool_around(*name)) small[pool] += share;
+    }
+    for (auto& [pool, share] : small) {
+      offer(*pool, pooled[pool] += share);
+      if (pool->number) share = 0;
+    }
+  }
+}
+
 // The caller of a part that may have to stay in its function would be a region with nothing in it.
 void Names::want(Name& part, double ns) {
   if (!part.number) return;
@@ -205,6 +238,11 @@ void Names::inherit(const std::vector<Region>& regions) {
     if (!parent.empty() && name->made_by == nullptr) name->made_by = intern({{parent}});
   }
   may_have_changed_ = true;
+}
+
+bool Names::is_region(const std::string& name, RegionKind kind) const {
+  const auto found = names_.find({name, kind});
+  return found != names_.end() && found->second.number;
 }
 
 uint32_t Names::id_of(Name& name) {
@@ -250,6 +288,10 @@ uint16_t Names::number_of(const Name& name) {
   const Name* caller =
       name.region.kind == RegionKind::kWork && !is_gpus ? enclosing_region(name) : nullptr;
   if (caller != nullptr) return caller->number.value_or(0);
+  const Name* pool = &name;
+  for (size_t depth = 0; depth < kDeepestPool && (pool = pool_around(*pool)) != nullptr; ++depth) {
+    if (pool->number) return *pool->number;
+  }
   Name& rest = is_gpus                      ? *gpu_part_of(nullptr)
                : name.region.is_undecided() ? *intern({undecided_region(kOtherUndecided)})
                                             : *intern({other_region(name.region.kind)});

@@ -77,6 +77,8 @@ class Names {
   // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
   // takes more as the regions run out, so there is always room for a large one.
   void offer(Name& name, double share);
+  // The same for the waits among these that have no region: together, under a function around them.
+  void offer_small_waits(const ByName& shares);
   // Asks the root to keep a caller's part apart, if it is a region here. It has taken `ns` so far.
   void want(Name& part, double ns);
   uint32_t id_of(Name& name);
@@ -87,6 +89,7 @@ class Names {
   void inherit(const std::vector<Region>& regions);
   // Throws std::out_of_range if there is none.
   Name& region_numbered(size_t number) { return *admitted_.at(number); }
+  bool is_region(const std::string& name, RegionKind kind) const;
   // Without the callers' parts.
   size_t region_count() const { return admitted_.size() - parts_; }
   const SharedList& regions() const { return regions_; }
@@ -100,6 +103,9 @@ class Names {
   void restate_errors();
   void renew_lists();
   const Name* enclosing_region(const Name& name) const;
+  // "other waits in f", where f is the next region around a wait or around such a pool. Null if
+  // there is none.
+  Name* pool_around(const Name& wait);
   uint16_t number_of(const Name& name);
 
   std::map<std::pair<std::string, RegionKind>, Name> names_;

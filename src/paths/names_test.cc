@@ -37,6 +37,26 @@ TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {
   EXPECT_EQ(region_of({{"MPI_Wait in solve", RegionKind::kWait}, {"solve"}}), kOtherWaits);
 }
 
+TEST(Names, SmallWaitsArePooledUnderTheNearestCallerWhereTheyAddUp) {
+  Names names;
+  names.offer(*names.intern({{"step"}}), 1);
+  for (const char* phase : {"ocean", "ice"}) names.offer(*names.intern({{phase}, {"step"}}), 1);
+  ByName shares;
+  const auto wait_in = [&](const std::string& routine, const char* phase, double share) {
+    Name* wait = names.within({"MPI_Wait", RegionKind::kWait}, *names.intern({{routine}, {phase}}));
+    shares[wait] = share;
+    return names.id_of(*wait);
+  };
+  const std::array ids = {wait_in("a", "ocean", 0.003), wait_in("b", "ocean", 0.003),
+                          wait_in("c", "ice", 0.003), wait_in("d", "step", 0.003)};
+  names.offer_small_waits(shares);
+  const Naming naming = described(names);
+  const Region ocean = {"other waits in ocean", RegionKind::kWait, "ocean"};
+  const Region step = {"other waits in step", RegionKind::kWait, "step"};
+  for (size_t wait = 0; wait < ids.size(); ++wait)
+    EXPECT_EQ(naming.regions->at(naming.region_of_name->at(ids.at(wait))), wait < 2 ? ocean : step);
+}
+
 TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
   Names names;
   names.offer(*names.intern({{"step"}}), 1);

@@ -205,7 +205,7 @@ uint16_t Translator::open_region(uint32_t ring_region) const {
   const std::optional<uint32_t> call = naming_->stuck_in;
   const bool is_better =
       call &&
-      (regions_[region].name == kOtherWaits ||
+      (regions_[region].name.starts_with(kOtherWaits) ||
        (regions_[region].kind == RegionKind::kWait && regions_[place_of(*call)].is_undecided()));
   return is_better ? place_of(*call) : region;
 }

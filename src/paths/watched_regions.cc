@@ -67,6 +67,7 @@ void WatchedProcess::offer_names() {
         share * run_ns >= kLargeCallerShare * age_ns || large_in_spell.contains(name);
     if (name->whole != nullptr && is_large && !is_too_early) ++large_callers[name->whole];
   }
+  names_.offer_small_waits(shares);
   for (const auto& [name, share] : shares) {
     if (name->whole == nullptr) continue;
     names_.offer(*name, share);

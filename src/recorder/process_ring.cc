@@ -4,6 +4,7 @@
 
 #include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
+#include "recorder/partner_reader.h"
 #include "recorder/piece_reader.h"
 #include "recorder/ring_names.h"
 #include "recorder/scheduled_rows.h"
@@ -169,6 +170,14 @@ class ProcessRing final : public Ring {
     owes_room_ = true;
     refresh();
   }
+
+  std::string traffic() override {
+    if (partners_.stamp() == 0) return {};
+    names_.refresh();
+    return partners_.traffic(names_.packed_regions(), schedule(), pieces_.steps(),
+                             process_state_ != ProcessState::kRunning);
+  }
+  uint64_t partners_stamp() override { return partners_.stamp(); }
 
   std::vector<int64_t> unreleased_time() override {
     refresh();
@@ -537,6 +546,7 @@ class ProcessRing final : public Ring {
   const RingShape shape_;
   const std::shared_ptr<ProcessProbe> process_;
   RingNames names_;
+  PartnerReader partners_{ring_.get(), shape_};
   PieceReader pieces_;
   const Windows windows_;
   ScheduledRows rows_;

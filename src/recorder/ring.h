@@ -121,8 +121,8 @@ class Ring {
   // Its calls, bytes and partners so far, as a serialized format::OwnTraffic. Empty if it has none.
   // Call status() first.
   virtual std::string traffic() { return {}; }
-  // Whether it has stated partners since that was last called.
-  virtual bool has_new_partners() { return false; }
+  // Changes whenever it states partners.
+  virtual uint64_t partners_stamp() { return 0; }
   // Each region's time since the released steps, up to now, by place in RingStatus::regions. It
   // reads all that the ring holds. Empty for a process that has ended.
   virtual std::vector<int64_t> unreleased_time() { return {}; }

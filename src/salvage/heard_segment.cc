@@ -45,6 +45,7 @@ LooseRing ring_of(const TileBuffer& tile, uint32_t place, uint32_t ranks) {
   for (int region = 0; region < std::min(seen.calls_size(), seen.shortest_call_ns_size()); ++region)
     ring.region_calls.push_back(
         {seen.calls(region), static_cast<int64_t>(seen.shortest_call_ns(region))});
+  ring.own_traffic = seen.traffic();
   ring.facts.rank = tile.ranks().first + place;
   ring.facts.ranks = ranks;
   ring.facts.opened_unix_ns = process.opened_unix_ns;
@@ -139,6 +140,7 @@ void describe(const stored::Process& process, wire::Rows::Batch& batch) {
   wire::Observation& seen = *batch.mutable_observation();
   seen.set_group(process.life().group());
   seen.set_executable(process.executable());
+  seen.set_traffic(process.traffic());
   *seen.mutable_calls() = process.calls();
   for (const int64_t ns : process.shortest_call_ns()) seen.add_shortest_call_ns(ns);
 }

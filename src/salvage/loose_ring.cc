@@ -13,6 +13,7 @@ LooseRing LooseRing::of(Ring& ring) {
   loose.executable = loose.facts.executable;
   loose.group = loose.facts.group;
   loose.region_calls = ring.calls();
+  loose.own_traffic = ring.traffic();
   return loose;
 }
 

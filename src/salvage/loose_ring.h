@@ -17,6 +17,7 @@ struct LooseRing final : Ring {
   void read(uint64_t /*first*/, uint64_t /*end*/, std::string& /*rows*/) override {}
   void release(uint64_t /*step*/) override {}
   std::vector<RegionCalls> calls() override { return region_calls; }
+  std::string traffic() override { return own_traffic; }
   // Only once.
   Unsaved unsaved() override { return std::move(contents); }
 
@@ -26,6 +27,7 @@ struct LooseRing final : Ring {
   std::string group;
   Unsaved contents;
   std::vector<RegionCalls> region_calls;
+  std::string own_traffic;
 };
 
 }  // namespace laggard::salvage

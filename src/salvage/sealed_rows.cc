@@ -45,9 +45,9 @@ wire::Rows name_ranks(TileRings rings, const tree::Plan& plan, int64_t now_ns) {
     batch.set_freed_until(tree::freed_until(status, plan.schedule(), plan.released()));
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     batch.set_first_step(plan.released());
-    tree::ProcessWatch().describe(status, plan.released(), /*leaf_is_current=*/false,
-                                  /*in_full=*/true, {}, batch);
-    tree::add_calls(ring->calls(), *batch.mutable_observation());
+    tree::ProcessWatch watch;
+    watch.describe(status, plan.released(), /*leaf_is_current=*/false, /*in_full=*/true, {}, batch);
+    watch.add_calls(*ring, {}, *batch.mutable_observation());
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions)
       rows.add_tables(std::string(status.regions));
     batch.set_table(rows.tables_size() - 1);

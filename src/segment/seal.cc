@@ -145,6 +145,7 @@ void Sealer::add(Ring& ring) {
     process.add_calls(region.count);
     process.add_shortest_call_ns(region.shortest_ns);
   }
+  process.set_traffic(ring.traffic());
 
   const size_t first = pieces_.size();
   for (const LoosePiece& loose : unsaved.pieces) {

@@ -22,6 +22,7 @@ class SegmentRing final : public Ring {
   void read(uint64_t first, uint64_t end, std::string& rows) override;
   void release(uint64_t step) override;
   std::vector<RegionCalls> calls() override;
+  std::string traffic() override { return process_.traffic(); }
 
   const stored::Process& stored() const { return process_; }
   uint32_t rank() const { return process_.life().rank(); }

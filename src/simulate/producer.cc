@@ -147,11 +147,23 @@ class Producer {
     while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {
       std::this_thread::sleep_for(kRoomPoll);
     }
+    state_neighbours(recorder, rank, step);
     laggard_recorder_label(recorder, source_.label(step));
     if (!source_.has_step(step)) {
       laggard_recorder_skip(recorder);
     } else if (laggard_recorder_row(recorder, row.data(), row.size()) != LAGGARD_OK) {
       throw Error("the recorder refused step {} of rank {}", step, rank);
+    }
+  }
+
+  void state_neighbours(laggard_recorder* recorder, uint32_t rank, uint64_t step) {
+    for (const NeighbourSource& wait : source_.neighbours) {
+      if (step > 0 && !wait.changes) continue;
+      if (wait.read) wait.read(step, rank, neighbours_);
+      const int count = wait.read ? static_cast<int>(neighbours_.size()) : LAGGARD_EVERYONE;
+      if (laggard_recorder_neighbours(recorder, static_cast<int>(wait.region), neighbours_.data(),
+                                      count) != LAGGARD_OK)
+        throw Error("rank {} has too little shared memory for its neighbours", rank);
     }
   }
 
@@ -169,6 +181,7 @@ class Producer {
   const Production& production_;
   Clock::time_point start_;
   std::vector<laggard_recorder*> recorders_;
+  std::vector<int> neighbours_;
   std::vector<int64_t> rows_;
   std::vector<int64_t> part_;  // The times, or one count, on their way into those.
   std::chrono::nanoseconds worst_lateness_{};

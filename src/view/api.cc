@@ -6,6 +6,7 @@
 
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/calls.h"
 #include "view/details.h"
 #include "view/page.h"
 #include "view/replies.h"
@@ -121,6 +122,27 @@ std::string describe_peers(const query::Trace& trace, const Who& who, StepRange 
       at_last < at_first && at_last > 0 ? ", and by the end " + others_text(at_last) : "");
 }
 
+// Of the selected ranks, or else of the group or of all.
+json describe_calls(const Request& request, const query::Trace& trace) {
+  const Scope scope = scope_of(request, trace);
+  const Who who = request.has("rank")
+                      ? selected_in(request, trace)
+                      : Who{scope ? "Group " + trace.groups()[*scope].name : "All ranks",
+                            selection_of(trace, scope).ranks};
+  const query::RankCalls calls = query::read_calls(trace, who.ranks);
+  const auto describe = [&](const query::SiteCalls& site) {
+    const query::SiteText text = query::text_of(site, trace.ranks());
+    return json{{"name", valid_utf8(site.name)},
+                {"calls", text.calls},
+                {"bytes", text.bytes},
+                {"bytes_each", text.bytes_each},
+                {"waited_for", text.waited_for}};
+  };
+  return {{"who", valid_utf8(who.name)},
+          {"sites", mapped(calls.sites, describe)},
+          {"limits", query::limits_of(calls)}};
+}
+
 }  // namespace
 
 Api::Findings::Findings(const json& report) : workers(report) {
@@ -148,6 +170,7 @@ Response Api::answer(const Request& request) {
   }
   if (path == "api/hosts") return json_reply(describe_hosts(trace));
   if (path == "api/gaps") return json_reply(describe_gaps(trace));
+  if (path == "api/calls") return json_reply(describe_calls(request, trace));
   if (path == "api/report") return json_reply(*report(trace, scope_of(request, trace)));
   if (path == "api/episodes")
     return json_reply(episodes(trace, scope_of(request, trace))->episodes);

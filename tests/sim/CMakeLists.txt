@@ -13,7 +13,7 @@ laggard_test(simulation_test
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
                      held_copies_test.cc only_copies_test.cc outages_test.cc slow_links_test.cc
                      ways_to_a_trace_test.cc
-                     gone_hosts_test.cc removal_test.cc
+                     gone_hosts_test.cc removal_test.cc partners_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.

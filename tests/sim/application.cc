@@ -73,6 +73,8 @@ class Application::WatchedRing : public Ring {
     ring().read_standby(ticks, steps, rows);
   }
   Unsaved unsaved() override { return ring().unsaved(); }
+  std::string traffic() override { return ring().traffic(); }
+  uint64_t partners_stamp() override { return ring().partners_stamp(); }
   std::vector<int64_t> unreleased_time() override { return ring().unreleased_time(); }
 
  private:

@@ -125,7 +125,18 @@ void Process::name_region(size_t region) {
   recorder_->regions().find_or_add_count(kCountName);
 }
 
+// Even ranks keep theirs.
+void Process::state_neighbour() {
+  constexpr uint64_t kStepsBetweenRegrids = 150;
+  const uint64_t regrids = rank % 2 * (steps.size() / kStepsBetweenRegrids);
+  const auto other = static_cast<int>((rank + 1 + regrids) % scenario_.ranks);
+  const int wait = recorder_->regions().find(kRegionNames[kWaitRegion], /*is_count=*/false);
+  require(recorder_->set_neighbours(wait, &other, 1) == LAGGARD_OK, "rank {} has no room", rank);
+  neighbours.insert(other);
+}
+
 void Process::hand_in(const Values& ns) {
+  if (scenario_.has_partners && has_region(kWaitRegion)) state_neighbour();
   std::vector<int64_t> row;
   for (const size_t region : regions_)
     row.push_back(region < ns.size() ? ns[region] : ns[kAddedRegion] * cells_for_each_ns);

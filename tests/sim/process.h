@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "format/trace.pb.h"
@@ -52,6 +53,7 @@ struct Truth {
   std::vector<Step> steps;
   std::vector<Call> calls;
   std::vector<Addition> additions;
+  std::set<uint32_t> neighbours;  // All that it has stated for a step.
   int64_t start_ns = 0;
   int64_t last_call_ns = 0;
   int64_t end_ns = INT64_MAX;
@@ -108,6 +110,7 @@ class Process : public Truth {
  private:
   class Probe;
 
+  void state_neighbour();
   int64_t now_ns() const { return clock.ns_at(world_.now()); }
   int count() const { return recorder_->regions().find(kCountName, /*is_count=*/true); }
   // Every call of the recorder goes through here. Returns whether it added to the ring.

@@ -212,6 +212,7 @@ Scenario draw_any(Random& random, const Choices& chosen) {
     scenario.settings.waits_while_rings_last = true;
   }
   scenario.has_counts = chosen.counts;
+  scenario.has_partners = chosen.partners;
   add_ends(scenario, random);
   scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
   if (!chosen.rebooted) return scenario;
@@ -282,6 +283,7 @@ Scenario Scenario::draw_job(Random& random, const Choices& chosen) {
     s.settings.block_steps = kBlockSteps;
   }
   s.has_counts = chosen.counts;
+  s.has_partners = chosen.partners;
   add_ends(s, random);
   if (chosen.long_blocks) s.lengthen_blocks(random);
   return s;

@@ -25,6 +25,7 @@ struct Choices {
   bool verbose = false;  // Logs every fault, and what the nodes log.
   bool timed = false;
   bool counts = false;
+  bool partners = false;
   bool rough = false;        // Implies `timed`.
   bool segments = false;     // A host is given back, and its segments meet faults of their own.
   bool false_alarm = false;  // A store believes that two disks were lost.
@@ -61,6 +62,7 @@ struct Scenario {
   bool has_full_hosts = false;
   bool patient = false;  // Processes wait for room in their rings.
   bool has_counts = false;
+  bool has_partners = false;  // Ranks that hand in rows state their neighbours, anew now and then.
   bool short_of_budget = false;
   bool noisy_waits = false;  // And nearly even work.
   Time step_time{};

@@ -11,6 +11,7 @@
 #include "model/invariant.h"
 #include "sim/alert_check.h"
 #include "sim/end_check.h"
+#include "sim/partner_check.h"
 #include "sim/value_check.h"
 #include "sim/violation.h"
 
@@ -82,6 +83,8 @@ TraceCounts& TraceCounts::operator+=(const TraceCounts& other) {
   gap_steps += other.gap_steps;
   clock_steps += other.clock_steps;
   changes_of_kind += other.changes_of_kind;
+  known_partners += other.known_partners;
+  unknown_partners += other.unknown_partners;
   return *this;
 }
 
@@ -121,6 +124,7 @@ TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
   }
   lives->take_end();
   check_ends(evidence);
+  if (scenario.has_partners) check_partners(trace, application, counts);
   return counts;
 }
 

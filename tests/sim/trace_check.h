@@ -15,6 +15,8 @@ struct TraceCounts {
   uint64_t gap_steps = 0;
   uint64_t clock_steps = 0;
   uint64_t changes_of_kind = 0;
+  uint64_t known_partners = 0;  // Of the ranks that stated some.
+  uint64_t unknown_partners = 0;
 
   TraceCounts& operator+=(const TraceCounts& other);
 };

@@ -10,6 +10,7 @@
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
+#include "format/traffic_tables.h"
 #include "summary/layers.h"
 #include "support/summaries.h"
 #include "support/whole_block.h"
@@ -244,6 +245,17 @@ TraceBuilder& TraceBuilder::add_gap(uint64_t steps, format::Gap::Cause cause, Ra
   return *this;
 }
 
+TraceBuilder& TraceBuilder::set_traffic(const std::vector<format::OwnTraffic>& ranks) {
+  format::CallTableMaker maker;
+  for (uint32_t rank = 0; rank < ranks.size(); ++rank) maker.add(rank, ranks[rank]);
+  format::TrafficOffers offers;
+  maker.offer(/*is_final=*/true, offers);
+  format::Traffic traffic;
+  *traffic.add_calls() = offers.calls(0).grades(0);
+  next_traffic_ = traffic.SerializeAsString();
+  return *this;
+}
+
 TraceBuilder& TraceBuilder::exhaust(uint64_t steps) {
   format::Manifest manifest;
   manifest.mutable_exhausted();
@@ -265,6 +277,7 @@ TraceBuilder& TraceBuilder::end(format::End::How how, const std::vector<Whereabo
 void TraceBuilder::append(format::Manifest& manifest, std::string_view body) {
   ledger_.set_bytes_before(bytes_->size());
   *manifest.mutable_ledger() = ledger_;
+  manifest.set_traffic(std::exchange(next_traffic_, {}));
   format::copy_header_if_due(header_, manifest);
   const std::string record =
       format::make_record(previous_, manifest.SerializeAsString(), body, manifest.has_end());

@@ -11,6 +11,7 @@
 
 #include "format/record.h"
 #include "format/trace.pb.h"
+#include "format/traffic.pb.h"
 #include "model/block_shape.h"
 #include "model/grid.h"
 #include "query/trace.h"
@@ -55,6 +56,8 @@ class TraceBuilder {
   TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1,
                            uint32_t cores = 0);
   TraceBuilder& depart(const Departure& departure, const Endings& endings = {});
+  // Of all ranks, in their order. It is stored with the next record.
+  TraceBuilder& set_traffic(const std::vector<format::OwnTraffic>& ranks);
   TraceBuilder& note_hang(const std::vector<Tail>& tails);
   TraceBuilder& add_alert(const format::Alert& alert);
 
@@ -88,6 +91,7 @@ class TraceBuilder {
   RunOptions run_;
   format::Ledger ledger_;
   format::Block next_block_;  // What the next block is to say about processes.
+  std::string next_traffic_;
   int64_t elapsed_ns_ = 0;
   std::map<std::string, uint64_t> calls_;
   std::optional<format::RecordHeader> previous_;

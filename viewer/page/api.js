@@ -53,6 +53,9 @@
  *            includes: string[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,
  *            regions: RegionChange[], notes: string[]}} Diff
+ * @typedef {{name: string, calls: string, bytes: string, bytes_each: string,
+ *            waited_for: string}} Site
+ * @typedef {{who: string, sites: Site[], limits: string[]}} Calls
  * @typedef {Record<string, string | number | null>} Query
  */
 

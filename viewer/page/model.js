@@ -11,7 +11,7 @@ import { loadPicture } from "./picture.js";
 import { centredOn, clip, confine, holds, membersOf, spanOf } from "./span.js";
 
 /** @import {Columns, Episode, Gap, Moment, Profile, Query, Report, Run} from "./api.js" */
-/** @import {SavedStep, Stall, Timeline} from "./api.js" */
+/** @import {Calls, SavedStep, Stall, Timeline} from "./api.js" */
 /** @import {View} from "./link.js" */
 /** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
@@ -113,6 +113,8 @@ export class Model {
       episodeLimits: jsonFeed("episode-limits"),
       /** @type {Feed<Query, {count: number, gaps: Gap[]}>} */
       gaps: jsonFeed("gaps"),
+      /** @type {Feed<Query, Calls>} */
+      calls: jsonFeed("calls"),
     };
   }
 

@@ -2,6 +2,7 @@
 // worst episodes, the ranks that ended early and the gaps.
 
 import { coverage } from "./answer.js";
+import { callList } from "./calls.js";
 import { clock, counted, duration, element, figure, less, percent } from "./format.js";
 import { kindText, range, signedDuration, whole } from "./format.js";
 import { entry, fill, heading, note, row } from "./lists.js";
@@ -210,6 +211,7 @@ export function showPanels(model) {
     () => profileList(model),
     profile.stale && profile.progress === null,
   );
+  fill("calls", [feeds.calls.shown, region], () => callList(model), feeds.calls.stale);
   fill("departures", [JSON.stringify([run.ended_ranks, run.departures])], () =>
     departureList(model),
   );

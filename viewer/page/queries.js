@@ -88,6 +88,9 @@ export function loadDetails(model, { width }) {
   feeds.step.want(step === null ? null : { region, group }, { step: step ?? 0 });
   loadProfile(model);
   feeds.gaps.want({}, {}, run.gap_steps);
+  const callers = rank === null ? { group } : { rank, who: view.who };
+  if (run.regions.some(({ kind }) => kind !== "work"))
+    feeds.calls.want({}, callers, [run.steps, run.state]);
 }
 
 /** A stall or a finding is set against its peers in its own steps, which others would drown.

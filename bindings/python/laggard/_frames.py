@@ -123,6 +123,14 @@ def count_summary(tallies: NDArray[Any], counts: list[str]) -> pd.DataFrame:
     return pd.DataFrame(_where(tallies, counts, "count") | {new: as_times[old] for old, new in names.items()})
 
 
+def calls(sites: list[dict[str, Any]]) -> pd.DataFrame:
+    exact = {name: pd.array([site[name] for site in sites], dtype="UInt64") for name in ("calls", "bytes")}
+    least = {f"least_{name}": pd.array([site.get(f"least_{name}", site[name]) for site in sites], dtype="UInt64")
+             for name in exact}
+    names = pd.Index([site["region"] for site in sites], name="region")
+    return pd.DataFrame(exact | {"waited_for": [site["waited_for"] for site in sites]} | least, index=names)
+
+
 def region_tree(regions: list[dict[str, Any]], own_ns: NDArray[Any], inclusive_ns: NDArray[Any]) -> pd.DataFrame:
     facts = {name: [region.get(name) for region in regions] for name in ("parent", "kind", "source")}
     names = pd.Index([region["name"] for region in regions], name="region")

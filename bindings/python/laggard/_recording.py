@@ -8,8 +8,8 @@ from __future__ import annotations
 import functools
 import inspect
 import operator
-from ctypes import c_int64
-from typing import Any, Callable, TypeVar, cast
+from ctypes import c_int, c_int64
+from typing import Any, Callable, Iterable, TypeVar, cast
 
 from ._recorder import AUTO, INVALID, OK, WAIT, WORK, library
 from ._workers import finish_with_worker
@@ -19,6 +19,7 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 # More than a process can have regions and counts, so that only names past those limits are looked up again.
 _KEPT_NAMES = 2048
 _LONGEST_NAME_BYTES = 255
+_EVERYONE = -1
 
 _begin, _end = library.laggard_begin_lasting, library.laggard_end
 
@@ -97,6 +98,12 @@ class Region:
     def add(self, ns: int) -> None:
         """Adds a time that was measured elsewhere to this step."""
         library.laggard_add(self._number, _integer(ns))
+
+    def set_neighbours(self, ranks: Iterable[int] | None) -> None:
+        """From this step on, this wait is for those ranks. None stands for all."""
+        numbers = [_integer(rank, 32).value for rank in ranks] if ranks is not None else []
+        library.laggard_neighbours(self._number, (c_int * len(numbers))(*numbers),
+                                   _EVERYONE if ranks is None else len(numbers))
 
 
 class Count:

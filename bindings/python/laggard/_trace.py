@@ -309,6 +309,19 @@ class Trace:
         snapshot = self._snapshot
         return _frames.interference(snapshot.json("interference", _select(snapshot, steps, ranks, group=group)))
 
+    def calls(self, ranks: Ranks = None, *, group: Group = None) -> pd.DataFrame:
+        """A row for each MPI call site, with the fields of `laggard calls --json`, of those ranks together.
+
+        What that command says of calls that the trace lacks comes as warnings.
+        """
+        from . import _frames
+
+        snapshot = self._snapshot
+        answer = snapshot.json("calls", _select(snapshot, None, ranks, group=group))
+        for limit in answer["limits"]:
+            warnings.warn(f"laggard calls: {limit}", stacklevel=2)
+        return _frames.calls(answer["sites"])
+
     def stragglers(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None,
         top: int | None = None,

@@ -29,6 +29,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(count),
     CALL(count_set),
     CALL(count_add),
+    CALL(neighbours),
     CALL(label),
     CALL(step),
     CALL(step_within),

@@ -74,6 +74,11 @@ int laggard_recorder_count_add(laggard_recorder* handle, int count, int64_t n) {
   return recorder != nullptr ? recorder->add_count(count, n) : LAGGARD_OFF;
 }
 
+int laggard_recorder_neighbours(laggard_recorder* handle, int region, const int* ranks, int count) {
+  Recorder* recorder = usable(handle);
+  return recorder != nullptr ? recorder->set_neighbours(region, ranks, count) : LAGGARD_OFF;
+}
+
 void laggard_recorder_label(laggard_recorder* handle, int64_t label) {
   if (Recorder* recorder = usable(handle)) recorder->set_label(label);
 }
@@ -122,7 +127,7 @@ const char* laggard_result_text(int result) {
     case LAGGARD_INVALID:
       return "an argument or a LAGGARD_ variable is out of range";
     case LAGGARD_FULL:
-      return "there is no room for another region or count";
+      return "there is no room for another region, count or neighbour";
     case LAGGARD_TAKEN:
       return "an earlier launch or another process has taken this rank's place in the run";
     case LAGGARD_SYSTEM:

@@ -248,7 +248,8 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
 
   // For each level, the position after the last piece that was cut at it.
   alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];
-  uint64_t origin;  // See model/origin.h. Set once, and zero before release 1.5.
+  uint64_t origin;                     // See model/origin.h. Set once, and zero before release 1.5.
+  std::atomic<uint64_t> partners_end;  // The position after the last in partner_log.h, sealed.
   alignas(64) OpenPiece open;
 
   void note_status(bool has_failed) { status.store(has_failed ? kFailed : kExitedWell); }

@@ -352,6 +352,18 @@ int laggard_count_set(int count, int64_t n) {
                               : laggard::set_count_early(count, n);
 }
 
+int laggard_neighbours(int region, const int* ranks, int count) {
+  PASS_ON(neighbours, region, ranks, count);
+  auto* const recording = own_recorder();
+  if (recording == nullptr) return LAGGARD_OFF;
+  const int result = recording->set_neighbours(region, ranks, count);
+  if (result == LAGGARD_INVALID)
+    laggard::complain("ignored neighbours that were no ranks of this run, or for no known wait");
+  if (result == LAGGARD_FULL)
+    laggard::complain("ignored neighbours: there is room for 256 of each of 16 waits at most");
+  return result;
+}
+
 int laggard_count_add(int count, int64_t n) {
   PASS_ON(count_add, count, n);
   auto* const recording = own_recorder();

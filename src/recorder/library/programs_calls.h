@@ -7,7 +7,8 @@
 // clang-format off
 #define LAGGARD_PROCESS_CALLS(X)                                                            \
   X(init_with) X(set) X(rank) X(size) X(region) X(begin) X(end) X(begin_lasting)    \
-  X(outside) X(add) X(count) X(count_set) X(count_add) X(label) X(step) X(step_within) X(finish)
+  X(outside) X(add) X(count) X(count_set) X(count_add) X(neighbours) X(label) X(step)    \
+  X(step_within) X(finish)
 // clang-format on
 
 namespace laggard {

@@ -11,6 +11,8 @@
 #include "recorder/library/c_library.h"
 #include "recorder/library/own_places.h"
 
+#include "recorder/library/partner_log.h"
+
 namespace laggard {
 namespace {
 
@@ -119,6 +121,11 @@ LAGGARD_NAMES uint32_t Recorder::wanted_growth() const {
 LAGGARD_NAMES void Recorder::use_taken_room() {
   pieces_.ring().allow_growth(
       std::min(wanted_growth(), taken_growth_ / RingGrowth::kUnit * RingGrowth::kUnit));
+}
+
+int Recorder::set_neighbours(int region, const int* ranks, int count) {
+  if (!is_region(region) || regions_.kind_of(region) == RegionKind::kWork) return LAGGARD_INVALID;
+  return state_partners(ring(), region, ranks, count);
 }
 
 int Recorder::set(const char* name, const char* value) {

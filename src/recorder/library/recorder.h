@@ -119,6 +119,7 @@ class Recorder {
   int add_count(int count, int64_t n) {
     return is_count(count) ? add_to(count, n) : LAGGARD_INVALID;
   }
+  int set_neighbours(int region, const int* ranks, int count);
   int set_count(int count, int64_t n);
   // Whether a count was set, which only the end of a step would have counted.
   bool has_levels_without_steps() const {

@@ -388,7 +388,9 @@ int set_up(const Descriptor& folder, char* memory, RingShape shape, const Option
            Take take, Recorder** recorder) {
   const Clock clock(options.avoids_cycle_counter ? ClockSource::kMonotonic : host().clock);
   shape.process = host().process;
-  int result = take(0, shape.table_offset + first_table_bytes(shape, options));
+  int result = take(0, RingOffsets(shape.max_regions).table);
+  if (result == LAGGARD_OK)
+    result = take(shape.table_offset, shape.table_offset + first_table_bytes(shape, options));
   if (result == LAGGARD_OK)
     result =
         take(shape.pieces_offset, first_file_bytes(shape) + first_growth_bytes(shape, options));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "recorder/library/partner_log.h"
 #include "recorder/library/tick_level.h"
 
 namespace laggard {
@@ -15,6 +16,8 @@ constexpr uint64_t kUsualStepBytes = uint64_t{896} << 10;
 // A host that is short of shared memory still gives each rank this much for rows, and for names.
 constexpr uint64_t kLeastStepBytes = uint64_t{6} << 10;
 constexpr uint64_t kLeastNameBytes = uint64_t{4} << 10;
+// With less room, the file's size may be limited too.
+constexpr uint64_t kLeastRoomForPartners = uint64_t{256} << 10;
 // The names of the MPI library's meters are no longer.
 constexpr uint64_t kToolsNameBytes = 16;
 constexpr size_t kSmallestPageBytes = 4096;
@@ -62,7 +65,9 @@ RingShape shape_for(Options& options, uint64_t room_bytes) {
   if (options.early.bytes > name_bytes) name_bytes += options.early.bytes;
   if (options.name_bytes != 0) name_bytes += options.tools_regions * kToolsNameBytes;
   name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
-  const size_t table = RingOffsets(options.max_regions).table;
+  const size_t table = room_bytes >= kLeastRoomForPartners
+                           ? PartnerLog::offset_for(options.max_regions) + sizeof(PartnerLog)
+                           : RingOffsets(options.max_regions).table;
   const size_t pieces =
       round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
 

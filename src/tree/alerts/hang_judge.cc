@@ -30,7 +30,7 @@ bool starts_with_any(std::string_view name, std::initializer_list<std::string_vi
 
 // Whether ranks in this wait may be getting something done. A program's own wait may be for a disk.
 bool may_be_at_work(const Stay* stay) {
-  return stay->region() != kOtherWaits &&
+  return !stay->region().starts_with(kOtherWaits) &&
          (!stay->region().starts_with("MPI_") ||
           starts_with_any(stay->region(), {"MPI_File_", "MPI_Comm_"}));
 }

@@ -13,6 +13,7 @@
 #include "tree/census/opening.h"
 #include "tree/census/region_census.h"
 #include "tree/census/silences.h"
+#include "tree/census/traffic_census.h"
 #include "tree/merge.h"
 
 namespace laggard::tree {
@@ -191,6 +192,7 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
                census);
   list_starts(tile, census);
   *census.mutable_ends() = list_ends(task, tile);
+  list_traffic(task, tile, census);
   list_silences(tile, census);
   if (task.block().tick_us() != 0) census.set_most_marked_steps(count.highest_label());
   list_interference(tile, task.block().tick_us() != 0, census);
@@ -223,6 +225,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     join_cohorts(joined, part, ranks);
     join_interference(joined, part, ranks);
     join_silences(joined, part, ranks);
+    joined.mutable_traffic()->append(part.traffic());
     join_ends(*joined.mutable_ends(), part.ends(), ranks);
     if (part.has_first_opened_ns())
       add_opening(joined, part.first_opened_ns(), part.last_opened_ns());

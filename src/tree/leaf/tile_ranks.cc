@@ -40,6 +40,7 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
       if (end > released) *latest.add_intervals() = interval;
     }
   }
+  if (latest.traffic().empty()) latest.set_traffic(process.observed().traffic());
   if (latest.origin() == 0) latest.set_origin(process.observed().origin());
   // A segment has no count of threads, and must not erase the one that its agent gave.
   if (latest.threads() == 0) {

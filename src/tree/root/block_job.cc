@@ -18,6 +18,7 @@
 #include "tree/fitting/noise.h"
 #include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
+#include "tree/root/block_traffic.h"
 #include "tree/schedule/regrids.h"
 
 namespace laggard::tree {
@@ -156,6 +157,15 @@ wire::Task BlockJob::task() const {
 }
 
 BlockJob::Next BlockJob::take(wire::Result result) {
+  Next next = follow(std::move(result));
+  if (Record* record = std::get_if<Record>(&next)) {
+    note_traffic(header_, census_, ledger_before_, record->body.size(), order_.is_last,
+                 record->manifest);
+  }
+  return next;
+}
+
+BlockJob::Next BlockJob::follow(wire::Result result) {
   if (result.has_census()) return take_census(std::move(*result.mutable_census()), result.launch());
   if (times_.empty() || result.launch() != launch_) return Failure{};
   if (result.has_summary()) return take_summary(unpack_summary(shape(), result.summary()));

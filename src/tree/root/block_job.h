@@ -85,6 +85,7 @@ class BlockJob {
   Next take(wire::Result result);
 
  private:
+  Next follow(wire::Result result);
   Next take_census(wire::Census census, uint64_t launch);
   void find_room();
   Next take_summary(Summary summary);

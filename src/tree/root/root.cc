@@ -18,6 +18,7 @@
 #include "tree/merge.h"
 #include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
+#include "tree/root/block_traffic.h"
 #include "tree/root/displacement.h"
 #include "tree/root/quiet_times.h"
 #include "tree/timing.h"
@@ -650,6 +651,7 @@ void Root::append_end() {
   format::copy_header_if_due(*header_, manifest);
   if (manifest.end().how() != format::End::FINISHED) note_whereabouts(progress, *header_, manifest);
   format::describe_if_due(settings_.description, *header_, manifest);
+  if (last_census_) note_traffic(*header_, *last_census_, ledger_, 0, /*is_last=*/true, manifest);
   append(manifest);
 }
 
