@@ -89,6 +89,7 @@ struct Finding {
     kStalls,              // They, or any ranks, do so briefly.
     kSlowGroup,           // A group takes longer than the others, which wait for it.
     kSlowCommunication,   // Some ranks are slow in a wait, for no other's sake.
+    kCommunication,       // All stay long in a wait, even the last to come.
     kCoreTaken,           // They were ready to run, but had no core.
     kStopped,             // A signal or a debugger stopped them.
     kSlowdown,            // All ranks take longer than they did.
@@ -156,6 +157,17 @@ struct Finding {
   std::optional<Saving> alone = {};  // If no other finding is fixed. Empty if that is not known.
   // Of one group's finding, if another would then set the run's pace: what that group alone gains.
   std::optional<Saving> own_gain = {};
+
+  // Of kCommunication: the site whose bytes it is for, with the sums of all ranks and the whole
+  // run.
+  struct Sender {
+    std::string name;
+    uint64_t calls = 0;
+    uint64_t bytes = 0;
+    bool is_exact = false;
+  };
+  std::optional<Sender> sender = {};
+  uint64_t fewest_calls = 0;  // Of any rank in the wait itself. Zero if unknown.
 
   std::optional<Reason> reason = {};         // Empty unless the counts tell.
   std::optional<CountedShare> counted = {};  // Empty if it has a reason.

@@ -115,6 +115,8 @@ Decision advice_on(const Report& report, size_t place, const Fix& fix) {
       return look(fmt::format("Give the group {} more of the processes", printable(finding.group)));
     case Kind::kSlowCommunication:
       return look(fmt::format("Find what slows the messages of {}{}", who, in));
+    case Kind::kCommunication:
+      return {fmt::format("Cut the communication{}", in), "calls"};
     case Kind::kCoreTaken:
       return look(is_crowded(report.trace, finding)
                       ? "Give each process a core for each of its threads"

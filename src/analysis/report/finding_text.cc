@@ -30,6 +30,7 @@ constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"stalls", "Stalls"},
     {"slow_group", "Slow group"},
     {"slow_communication", "Slow communication"},
+    {"communication", "Communication"},
     {"core_taken", "Core taken away"},
     {"stopped", "Stopped"},
     {"slowdown", "Slowdown"},
@@ -154,6 +155,8 @@ struct Writer {
             finding.is_doubtful
                 ? ""
                 : " Their messages are probably slow, or those of a rank that they wait for.");
+      case Kind::kCommunication:
+        return communication_text(report, finding, place);
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.{}", who,
                            was, lost, over, when(), crowding());

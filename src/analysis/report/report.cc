@@ -4,6 +4,7 @@
 #include <future>
 #include <numeric>
 
+#include "analysis/causes/communication.h"
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
 #include "analysis/costs/reasons.h"
@@ -219,6 +220,9 @@ void explain_run(const Series& series, Sample& sample, Report& report,
   if (running_on) add_running_on(*running_on, report);
   book_deaths(report);
   reasons.get()->add_to(report.findings);
+  // A hang is a long stay too, and where regions overlap a wait may cost nothing.
+  if (hang == series.moments.size() && !report.group && report.clock_share == 1)
+    merge_findings(find_communication(trace, series, sample, report.account), report.findings);
 }
 
 void explain_on_clock(const Series& series, Sample& sample, Report& report) {

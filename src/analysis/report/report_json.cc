@@ -99,6 +99,11 @@ Json per_unit_json(const query::Trace& trace, const Reason& of) {
           {"peers_ns", or_null(of.peers_unit_ns > 0, of.peers_unit_ns)}};
 }
 
+Json sent_json(const std::optional<Finding::Sender>& of) {
+  if (!of || !of->is_exact) return nullptr;
+  return {{"region", valid_utf8(of->name)}, {"calls", of->calls}, {"bytes", of->bytes}};
+}
+
 Json finding_json(const Report& report, const Finding& finding) {
   const FindingText text = describe(report, finding);
   return {
@@ -125,6 +130,7 @@ Json finding_json(const Report& report, const Finding& finding) {
       {"nature",
        finding.reason ? Json(finding.reason->is_slower ? "slower" : "more_work") : Json()},
       {"per_unit", per_unit_json(report.trace, finding.reason.value_or(Reason{}))},
+      {"sent", sent_json(finding.sender)},
       {"doubtful", finding.is_doubtful || finding.reason.value_or(Reason{}).is_supposed},
       {"claim", claim_json(report.trace, finding.claim)},
       {"path", array_of(finding.path, stop_json)},

@@ -32,6 +32,7 @@ std::string saving_text(const Report& report, const Saving& saving) {
 // The fix that a finding's own saving is for.
 Fix own_fix(const Finding& finding) {
   if (finding.kind == Kind::kTurns) return {"Running it on all at once", finding.saving()};
+  if (finding.kind == Kind::kCommunication) return {"Doing without it", finding.saving()};
   if (finding.is_dealt_out()) return {kDealing, finding.saving(), true};
   return {is_of_load(finding) ? "Evening it out" : "Fixing it", finding.saving(),
           is_of_load(finding)};
@@ -76,6 +77,8 @@ std::string_view advice_text(const Report& report, const Finding& finding) {
         return "check the network links of those hosts";
       return finding.reason ? "cut the partitions so that they send less"
                             : "see whom they exchange messages with";
+    case Kind::kCommunication:
+      return communication_advice(finding);
     case Kind::kSlowdown:
       if (finding.reason)
         return "see whether the problem is meant to grow, and needs more processes";

@@ -45,6 +45,11 @@ struct Fix {
 
 Fix fix_of(const Finding& finding, double wall_ns);
 
+// Of a finding of that kind: what was seen, and what to do next. `place` is " in" and its region.
+std::string communication_text(const Report& report, const Finding& finding,
+                               const std::string& place);
+std::string_view communication_advice(const Finding& finding);
+
 // What fixing it would save.
 std::string saving_sentence(const Report& report, const Finding& finding,
                             Length length = Length::kFull);
