@@ -22,6 +22,14 @@ struct Flags {
   unsigned threads = std::min(4U, launch::usable_cores());
 };
 
+// A rest delays a failover, which a run with one aggregator never has. So that rests as soon as it
+// may well fill its host.
+tree::RunSettings settings_for(const net::Cluster& cluster, tree::RunSettings settings) {
+  constexpr uint32_t kRanksOfAFullHost = 16;
+  if (cluster.aggregators.size() == 1) settings.least_resting_ranks = kRanksOfAFullHost;
+  return settings;
+}
+
 int run_aggregator(const Flags& flags) {
   net::Cluster cluster = flags.cluster.cluster_with_run();
   for (size_t at = 0; at + 1 < flags.ranks_beside.size(); at += 2)
@@ -40,7 +48,8 @@ int run_aggregator(const Flags& flags) {
        .tick = tree::kAggregatorTick,
        .worker_threads = flags.threads});
   const auto rows = flags.rows.empty() ? std::vector{usual_rows_folder(cluster)} : flags.rows;
-  salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings,
+  salvage::KeepingAggregator aggregator(loop, cluster, flags.index,
+                                        settings_for(cluster, flags.settings),
                                         salvage::find_in_folders(rows), &guard, flags.heard_rows);
   loop.serve(aggregator);
   if (aggregator.run_is_removed())

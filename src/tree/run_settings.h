@@ -31,8 +31,8 @@ struct RunSettings {
   bool waits_while_rings_last = true;
   // No hang is told sooner. With the beats that find and confirm it, that is within 15 s.
   uint64_t hang_after_seconds = 10;
-  // A smaller run mostly leaves cores to spare, and gets a quicker `status`.
-  uint32_t least_resting_ranks = 16;
+  // A smaller run gets a quicker failover, and costs its ranks little as it is.
+  uint32_t least_resting_ranks = 64;
   // The user's word that no earlier attempt had this run's name. Its ranks may then run one after
   // another, so that some were sealed before the others began.
   bool takes_earlier_rows = false;
