@@ -81,7 +81,7 @@ def test_full_detail_returns_when_the_noise_passes(laggard):
     values = np.full((256, 512, 8), 20_000_000, np.uint32)
     values[:64] = np.random.default_rng(1).integers(50_000_000, size=values[:64].shape)
     np.save(laggard.folder / "in.npy", values)
-    laggard("replay", "in.npy", "--budget", "300kB", "--verify", "--out", "t.lag")
+    laggard("replay", "in.npy", "--budget", "300kB", "--block-steps", 64, "--verify", "--out", "t.lag")
     windows = laggard.json("windows", "t.lag")
     assert windows[0]["steps"] > 1
     assert all(is_full_detail(window) for window in windows if window["first_step"] >= 64)

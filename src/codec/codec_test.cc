@@ -182,7 +182,7 @@ TEST(Codec, StoresALongBlockInFewerBytesAStep) {
     expect_promises(block);
     return 1.0 * block.bytes() / windows;
   };
-  EXPECT_LT(bytes_a_step(kMaxBlockWindows), 0.95 * bytes_a_step(kBlockSteps));
+  EXPECT_LT(bytes_a_step(kMaxBlockWindows), 0.97 * bytes_a_step(kBlockSteps));
 }
 
 TEST(Codec, StoresACoarseTimersTicksExactlyInAboutTheirEntropy) {

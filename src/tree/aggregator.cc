@@ -116,7 +116,7 @@ void Aggregator::on_tick() {
   log_.set_patience(failure_timeout_.for_load(now));
   log_.on_tick();
   if (run_is_removed() && !plan_.ended()) end_removed_run();
-  link_gauge_.on_tick();
+  if (link_gauge_.on_tick()) failure_timeout_.note_full_link(now);
   follow_election();
   if (root_) {
     root_->on_tick();

@@ -37,9 +37,17 @@ void LinkGauge::hear(const wire::LinkQuestion& question) {
   due_at_ = io_.now() + index_ % kTurns * kTurn;
 }
 
-void LinkGauge::on_tick() {
-  if (io_.now() < due_at_) return;
+// An echo may also wait behind a record or a segment that is still moving.
+bool LinkGauge::on_tick() {
+  if (io_.now() < due_at_) return false;
+  const auto is_crawling = [&](const auto& awaited) {
+    const auto& [store, echo] = awaited;
+    return io_.now() - echo.sent_at >= kLongestEcho &&
+           std::max(io_.sending_at(store), io_.receiving_at(store)) >= echo.sent_at + kLate;
+  };
+  const bool is_full = began_at_ && !was_paused_ && std::ranges::any_of(awaited_, is_crawling);
   began_at_ ? end_try() : begin_try();
+  return is_full;
 }
 
 void LinkGauge::begin_try() {

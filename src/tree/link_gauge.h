@@ -22,9 +22,9 @@ class LinkGauge {
 
   // With each heartbeat. The question is empty unless the root has one.
   void hear(const wire::LinkQuestion& question);
-  // Returns whether the way to that store and back has shown itself to be full.
+  // These two return whether the link has just shown itself to be full.
   bool on_echo(const net::Address& from, std::string_view bytes);
-  void on_tick();
+  bool on_tick();
   net::Time idle_until() const { return due_at_; }
   // This process did not run, so a low rate says nothing against its link.
   void discount_pause() { was_paused_ = true; }

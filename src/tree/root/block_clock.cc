@@ -121,7 +121,8 @@ void BlockClock::review_length() {
                                                    : most_steps_in_rings(progress),
                    .step_time = progress.may_drop() ? at_.sightings.step_time() : net::Time::zero(),
                    .is_short_of_budget = is_short_of_budget_ || least_block_steps_ > kBlockSteps,
-                   .is_by_clock = schedule().by_clock()});
+                   .is_by_clock = schedule().by_clock(),
+                   .has_late_rows = has_late_rows_});
 }
 
 bool BlockClock::tracer_stops(net::Time now) const {

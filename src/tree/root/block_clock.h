@@ -29,6 +29,7 @@ class BlockClock {
   FlushWishes& flush_wishes() { return flush_wishes_; }
   BlockLengths& lengths() { return lengths_; }
   void set_load(const AggregatorLoad& load) { load_ = load; }
+  void set_has_late_rows(bool has_late_rows) { has_late_rows_ = has_late_rows; }
   void set_short_of_budget(bool is_short) { is_short_of_budget_ = is_short; }
 
   void observe(const wire::Progress& progress, net::Time now);
@@ -98,6 +99,7 @@ class BlockClock {
   BlockLengths lengths_;
 
   AggregatorLoad load_;
+  bool has_late_rows_ = false;
   bool is_short_of_budget_ = false;
   bool is_supervised_ = false;
   bool awaits_last_rows_ = false;

@@ -15,6 +15,8 @@ constexpr int kSafetyFactor = 3;
 // after another, and each of those adds as much again.
 constexpr net::Time kLargestStretch = 1s;
 constexpr net::Time kLongestForLoad = 8s;
+// The kernel gives up on a connection that is silent for longer.
+constexpr net::Time kForFullLink = 5s;
 // Load comes back with each block, so it is remembered over a few.
 constexpr net::Time kLoadMemory = 5min;
 
@@ -38,7 +40,7 @@ void FailureTimeout::note_delay(net::Time delay, net::Time now) {
   adopt(std::min(kHeartbeat + kSafetyFactor * delay, ceiling_), now);
 }
 
-void FailureTimeout::note_full_link(net::Time now) { adopt(kLongestForLoad, now); }
+void FailureTimeout::note_full_link(net::Time now) { adopt(kForFullLink, now); }
 
 void FailureTimeout::adopt(net::Time for_load, net::Time now) {
   if (for_load <= this->for_load(now)) return;

@@ -296,6 +296,7 @@ void Root::update_schedule() {
   const bool had_given_up =
       misses_ranks() && clock_.is_time_for_last_cut(io_.now()) &&
       (clock_.progress().running() > 0 || clock_.gives_up_last_rows(io_.now()));
+  clock_.set_has_late_rows(slow_links_.has_had_late_rows());
   clock_.set_load(load_under(plan_, cluster_.aggregators.size()));
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();

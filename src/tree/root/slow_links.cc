@@ -13,6 +13,9 @@ namespace {
 
 // A block is saved sooner than this even through a failover.
 constexpr net::Time kBehind = 5s;
+// After a new plan, all agents are heard again sooner than this.
+constexpr net::Time kRowsAreLate = 2s;
+constexpr net::Time kMemoryOfLateRows = 1min;
 // Heartbeats carry a question for so long, which is also the least time between two.
 constexpr net::Time kTimeToAnswer = 20s;
 constexpr net::Time kLongestPauseBehind = 1min;
@@ -62,6 +65,10 @@ void SlowLinks::review(const Standing* at, const Plan& plan) {
   } else if (!owed_since_) {
     owed_since_ = now;
   }
+  const bool lacks_rows =
+      owed_since_ && (lacks_news(*at, plan) || at->whole_end() < at->settled + plan.block_steps());
+  if (!lacks_rows) had_rows_at_ = now;
+  if (now - had_rows_at_ >= kRowsAreLate) rows_late_at_ = now;
   // Of very short steps a block is always owed, but not the same one.
   const bool is_behind =
       owed_since_ && now - *owed_since_ >= kBehind &&
@@ -72,6 +79,8 @@ void SlowLinks::review(const Standing* at, const Plan& plan) {
   const bool awaits_return = steps_a_second_ > 0 && std::ranges::any_of(links_, &Link::is_slow);
   if ((is_behind_ || awaits_return) && now - pause_ >= asked_at_) ask(plan);
 }
+
+bool SlowLinks::has_had_late_rows() const { return rows_late_at_ > io_.now() - kMemoryOfLateRows; }
 
 // Steps seem to slow down while the news of them falls behind, so their pace then only rises.
 void SlowLinks::note_load(const wire::Progress& progress) {
@@ -218,7 +227,8 @@ void SlowLinks::describe(const Standing& at, const Plan& plan, wire::Status& sta
   const auto has_sound_leaf = [&](const format::RankRange& ranks) {
     return !is_short(plan.owner({0, plan.tiling().tile_of(ranks.first())}));
   };
-  const bool is_late = progress.has_recorded_by_all() &&
+  // In a rest, all news is old.
+  const bool is_late = !at.is_resting && progress.has_recorded_by_all() &&
                        progress.recorded_by_all() <= progress.complete() &&
                        at.sightings.seen_by(io_.now() - kSilence) > progress.complete();
   const bool way_is_sound = !is_short(plan.wire().root()) &&

@@ -29,6 +29,8 @@ class SlowLinks {
 
   bool is_slow(uint32_t aggregator) const { return links_.at(aggregator).is_slow; }
   std::vector<uint32_t> slow() const;
+  // Whether a link or a host has lately held up rows for seconds.
+  bool has_had_late_rows() const;
   // Says who is to blame for the next step. While the run is behind, that takes in the aggregators
   // whose links are short of their rows, even if none is better.
   void describe(const Standing& at, const Plan& plan, wire::Status& status) const;
@@ -63,6 +65,8 @@ class SlowLinks {
   const net::Cluster& cluster_;
   std::vector<Link> links_;
 
+  net::Time had_rows_at_ = io_.now();
+  net::Time rows_late_at_ = net::kAtOnce;
   uint64_t row_bytes_ = 0;
   double steps_a_second_ = 0;
   uint64_t counted_steps_ = 0;  // As many were recorded at the following time.

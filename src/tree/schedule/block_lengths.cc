@@ -75,7 +75,7 @@ void BlockLengths::review(Facts facts) {
   const bool is_ours_to_choose =
       settings_.block_steps == 0 && facts.ranks >= settings_.least_ranks_for_long_blocks;
   if (!is_ours_to_choose && settings_.block_steps <= kBlockSteps) return;
-  if (facts.is_by_clock) {
+  if (facts.is_by_clock || (facts.has_late_rows && is_ours_to_choose)) {
     steps_ = longest_ = kBlockSteps;
     is_long_for_its_pace_ = false;
     regrids_ = {};

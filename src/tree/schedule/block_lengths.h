@@ -42,11 +42,14 @@ class BlockLengths {
     net::Time step_time{};         // Zero if it is unknown, or if nobody waits for the steps.
     bool is_short_of_budget = false;
     bool is_by_clock = false;
+    // A long block's messages would then crowd a slow link, and its steps wait longer for a host.
+    bool has_late_rows = false;
   };
 
   explicit BlockLengths(const RunSettings& settings);
 
-  // Between blocks. A block's length is chosen once, unless the aggregators can no longer hold it.
+  // Between blocks. A block's length is chosen once, unless rows are late or the
+  // aggregators can no longer hold it.
   void review(Facts facts);
   // Of the block that was just coded.
   void note_regrids(std::span<const uint64_t> steps) { regrids_.note(steps); }

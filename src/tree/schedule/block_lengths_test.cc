@@ -50,6 +50,7 @@ TEST(BlockLengths, NeverTakeFromTheRingsOutage) {
 TEST(BlockLengths, StayUsualInSmallRunsAndInTicksAndAsTheUserSays) {
   EXPECT_EQ(steps_if([](auto& facts) { facts.ranks = 255; }), 64);
   EXPECT_EQ(steps_if([](auto& facts) { facts.is_by_clock = true; }), 64);
+  EXPECT_EQ(steps_if([](auto& facts) { facts.has_late_rows = true; }), 64);
   EXPECT_EQ(steps_if([](auto&) {}, {.block_steps = 8}), 8);
   EXPECT_EQ(steps_if([](auto& facts) { facts.ranks = 4; }, {.block_steps = 200}), 200);
 }
