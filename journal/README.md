@@ -51,6 +51,9 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [codec-corrections](codec-corrections.md): Corrections turn a small mean error into a bound.
 - [codec-stragglers](codec-stragglers.md): Stragglers survive in the decoded values.
 - [codec-blocks](codec-blocks.md): The length of a block and the size of a tile.
+- [long-blocks](long-blocks.md): Blocks of up to 256 steps, which end at regrids.
+- [the-unit](the-unit.md): The recorder rounds times to a unit.
+- [learned-mode](learned-mode.md): Why a learned model of noise stays an experiment.
 - [codec-waits](codec-waits.md): Waits are predicted from work.
 - [codec-partners](codec-partners.md): That prediction for any neighbours.
 - [codec-noise](codec-noise.md): Real noise has a second mode.

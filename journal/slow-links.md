@@ -55,8 +55,13 @@ hosts, which a link to the stores does not show.
 A processor that is too slow is not looked for, and neither is a thin path between two particular hosts. With long-lived stores of release 1.4, or
 on a single host, no link can be measured.
 
-## Seen later
+## When every link is full
 
-`failover/equally_slow_aggregators_trade_tiles` failed in the second of two runs of CI. After 45 s on equally thin links,
-`status` found the run without a root. The trace had no gap. We do not know whether the root had stepped down, had been
-displaced, or only did not answer in time. The script is unchanged, and is listed as open.
+`failover/equally_slow_aggregators_trade_tiles` once found its run without a root, after 45 s on equally thin links. It then passed 32 times in a row. Asking for
+`status` twice a second showed the cause in one run of five. The root's link dropped about 27% of its packets. The echoes that measure a link share their connections
+with the root's log, and doubled until they had filled it. TCP then left two stores silent for over 2.5 s, and the root stepped down. `status` waited only 3 s for the next.
+
+Now an echo that took 0.5 s grows no further, and an aggregator that finds its link full waits 5 s for others. `status` waits longer, too. With a timeout of 8 s, five such runs kept their root through 420 calls.
+But the kernel gives up on a connection sooner than that, and it slows the election when a root has really died.
+
+Unit tests of the gauge cover this, beside the script. One case is left: in the simulation, if all links are too slow and also lose 3% of their packets, an aggregator can still be taken for failed.

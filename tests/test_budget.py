@@ -77,14 +77,15 @@ def test_the_cap_holds_at_a_hundred_steps_a_second(laggard):
     assert size <= 200_000
 
 
-def test_full_detail_returns_when_the_noise_passes(laggard):
-    values = np.full((256, 512, 8), 20_000_000, np.uint32)
-    values[:64] = np.random.default_rng(1).integers(50_000_000, size=values[:64].shape)
+@pytest.mark.parametrize("block, options", [(64, ["--block-steps", 64]), (256, [])])
+def test_full_detail_returns_when_the_noise_passes(laggard, block, options):
+    values = np.full((4 * block, 512, 8), 20_000_000, np.uint32)
+    values[:block] = np.random.default_rng(1).integers(50_000_000, size=values[:block].shape)
     np.save(laggard.folder / "in.npy", values)
-    laggard("replay", "in.npy", "--budget", "300kB", "--block-steps", 64, "--verify", "--out", "t.lag")
+    laggard("replay", "in.npy", "--budget", f"{300 * block // 64}kB", *options, "--verify", "--out", "t.lag")
     windows = laggard.json("windows", "t.lag")
     assert windows[0]["steps"] > 1
-    assert all(is_full_detail(window) for window in windows if window["first_step"] >= 64)
+    assert all(is_full_detail(window) for window in windows if window["first_step"] >= block)
 
 
 def test_tighter_bounds_are_kept(laggard):

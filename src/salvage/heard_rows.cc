@@ -75,7 +75,9 @@ void HeardRows::tend(tree::OwnedNodes& nodes, const std::vector<RankRange>& miss
 }
 
 bool HeardRows::seal_some(TileBuffer& tile, const std::vector<RankRange>& missed) {
-  const auto by_host = only_here(tile, missed, io_.now());
+  auto by_host = only_here(tile, missed, io_.now());
+  // Behind a slow link, the copies would only make it slower.
+  std::erase_if(by_host, [&](const auto& entry) { return is_arriving_(entry.first); });
   size_t bytes_under_way = 0;
   for (const Sealed& sealed : sealed_)
     bytes_under_way += is_under_way(sealed) ? sealed.bytes->size() : 0;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <list>
 #include <span>
 #include <string>
@@ -18,13 +19,16 @@ namespace laggard::salvage {
 
 class HeardRows {
  public:
+  using IsArriving = std::function<bool(const std::string& host)>;
+
   // Segments that two stores do not take go into `folder` too, unless that is empty.
   HeardRows(net::Io& io, const net::Cluster& cluster, const tree::Plan& plan,
-            std::filesystem::path folder)
+            std::filesystem::path folder, IsArriving is_arriving)
       : io_(io),
         cluster_(cluster),
         plan_(plan),
         folder_(std::move(folder)),
+        is_arriving_(std::move(is_arriving)),
         directory_(cluster.stores) {}
 
   // Seals what is held of the `missed` ranks, repeats what was lost, and drops what is settled.
@@ -60,6 +64,7 @@ class HeardRows {
   const net::Cluster& cluster_;
   const tree::Plan& plan_;
   const std::filesystem::path folder_;
+  const IsArriving is_arriving_;
   store::Directory directory_;
   std::list<Sealed> sealed_;
   net::Time due_at_ = net::kAtOnce;

@@ -74,7 +74,8 @@ KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t
       takes_earlier_rows_(settings.takes_earlier_rows),
       find_on_disk_(std::move(find_on_disk)),
       directory_(this->cluster().stores),
-      heard_rows_(io, this->cluster(), plan(), std::move(heard_rows)),
+      heard_rows_(io, this->cluster(), plan(), std::move(heard_rows),
+                  [this](const std::string& host) { return is_arriving_from(host); }),
       spill_(kMostBytesInMemory) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,

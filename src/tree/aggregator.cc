@@ -229,6 +229,11 @@ std::vector<RankRange> Aggregator::missed_ranks() const {
   return merged(std::move(ranks));
 }
 
+bool Aggregator::is_arriving_from(const std::string& host) const {
+  const auto agent = agents_by_host_.find(host);
+  return agent != agents_by_host_.end() && io_.receiving_at(agent->second) > io_.now() - kSilence;
+}
+
 void Aggregator::set_copies_under_way(bool are_under_way) {
   if (std::exchange(has_copies_under_way_, are_under_way) || !are_under_way) return;
   reply_to_root();
@@ -290,6 +295,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 void Aggregator::take_rows(const net::Address& from, wire::Rows rows,
                            const wire::Plan& agents_plan) {
   listeners_[from] = io_.now();
+  agents_by_host_[rows.host()] = from;
   const uint64_t agents_roll_step = rows.roll_step();
   const bool needs_credit =
       !rows.needs_no_credit() || misses_root() || agents_roll_step != roll_.step();

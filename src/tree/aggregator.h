@@ -55,6 +55,8 @@ class Aggregator : public net::Node, private Outbox {
   int64_t launched_ns() const { return launched_ns_; }
   // The ranks whose rows here may be the only copies. All are, unless a root says otherwise.
   std::vector<RankRange> missed_ranks() const;
+  // Whether a message of that host's agent is on its way in. It is then slow, and not silent.
+  bool is_arriving_from(const std::string& host) const;
   // Meanwhile the root gives up on no row, and this aggregator is slow to leave.
   void set_copies_under_way(bool are_under_way);
 
@@ -117,6 +119,7 @@ class Aggregator : public net::Node, private Outbox {
   net::Address alert_teller_;  // Whoever last said that it tells the user.
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;
+  std::map<std::string, net::Address> agents_by_host_;
   std::set<net::Address> acquaintances_;  // Agents that once asked for a plan here.
 
   net::Time due_at_;  // When the next event comes at the latest, if this process can run.

@@ -257,7 +257,12 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
   const Time ready_at = now_ + held;
   const Time left_at = from.narrow_link.send(receiver->id(), message->size(), ready_at, random);
   held = receiver->narrow_link.receive(from.id(), message->size(), left_at, now_, random) - now_;
-  if (now_ + held > ready_at && message->size() >= kLargeBytes) from.sends_until[to] = now_ + held;
+  if (now_ + held > ready_at && message->size() >= kLargeBytes) {
+    from.sends_until[to] = now_ + held;
+    // Its parts come steadily, unless the way is cut or loses packets.
+    if (ready_at == now_ && from.narrow_link.loss_percent + receiver->narrow_link.loss_percent == 0)
+      receiver->receives_until[is_reply ? from.address() : caller_name(from)] = now_ + held;
+  }
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
   const auto arrive = [this, receiver, service, message, is_reply, life = receiver->life(),
                        sender = is_reply ? from.address() : caller_name(from)] {
