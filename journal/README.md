@@ -136,6 +136,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 ## Reading and answering
 
+- [alerts](alerts.md): Leaves find hangs and slowdowns in the rows that they hold, and the root tells each once.
 - [reader-design](reader-design.md): Readers decode on demand.
 - [damaged-files](damaged-files.md): What a damaged file still gives.
 - [export-order](export-order.md): Exports turn tile order into step order.
