@@ -18,7 +18,7 @@ TEST(KeptSettings, ShapeTheBlocks) {
 }
 
 TEST(KeptSettings, ThatCannotWorkGiveWayToTheDefaults) {
-  for (const char* flag : {"--block-steps=0", "--block-steps=x", "--block-steps=65",
+  for (const char* flag : {"--block-steps=0", "--block-steps=x", "--block-steps=257",
                            "--block-seconds=0", "--tile-ranks=-1", "--fan-in=1"})
     EXPECT_EQ(shape_of({flag}), shape_of({})) << flag;
 }
