@@ -1,10 +1,11 @@
 #include "bytes_sent.h"
 
 #include "laggard/tool.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
-constinit std::atomic<bool> counts_bytes = false;
+LAGGARD_READS constinit std::atomic<bool> counts_bytes = false;
 
 namespace {
 

@@ -4,7 +4,7 @@
 
 namespace laggard::mpi {
 
-constinit std::atomic<uint32_t> types_freed = 0;
+LAGGARD_READS constinit std::atomic<uint32_t> types_freed = 0;
 
 namespace {
 

@@ -7,12 +7,14 @@
 #include <optional>
 #include <utility>
 
-#include "loop_trial.h"
 #include "own_stack.h"
+#include "paths/loop_trial.h"
 #include "paths/polling_loop.h"
 #include "poll_gates.h"
 
 namespace laggard::mpi {
+
+using paths::LoopTrial;
 
 class DensePolls {
  public:

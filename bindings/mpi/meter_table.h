@@ -52,8 +52,8 @@ class MeterTable {
     if (number != kNoMeter) count_visit(number, ticks);
     return number;
   }
-  void count_visit(int16_t number, int64_t ticks) {
-    paths::Meter& meter = file_.meters[number];
+  void count_visit(int16_t number, int64_t ticks) { count_visit(file_.meters[number], ticks); }
+  static void count_visit(paths::Meter& meter, int64_t ticks) {
     meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
     meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
     meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
@@ -70,10 +70,8 @@ class MeterTable {
   static constexpr OpenBid kNoBid = UINT16_MAX;
   uint32_t changes() const { return changes_; }
   OpenBid if_open(const Bid& bid) const { return bid.meter == kNoMeter ? &bid - bids_ : kNoBid; }
-  // Whether so much more time would surely earn it none. Only then may it be raised.
-  bool stays_open(OpenBid bid, int64_t ticks) const {
-    return bid == kNoBid || bids_[bid].ticks + ticks < std::max(price_ticks_, first_price_ticks_);
-  }
+  // A bid that has offered less than this surely has no meter.
+  int64_t least_price() const { return std::max(price_ticks_, first_price_ticks_); }
   void raise(OpenBid bid, int64_t ticks) {
     if (bid != kNoBid) bids_[bid].ticks += ticks;
   }

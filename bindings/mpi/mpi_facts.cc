@@ -5,10 +5,11 @@
 #include "choice.h"
 #include "loaded_object.h"
 #include "next_symbol.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
-constinit Interface interface;
+LAGGARD_READS constinit Interface interface;
 
 namespace {
 

@@ -2,7 +2,6 @@
 // call counts, and that may never return: an error handler can throw, or jump away. Any thread.
 #pragma once
 
-#include "bytes_sent.h"
 #include "other_thread.h"
 #include "session.h"
 
@@ -52,16 +51,6 @@ template <typename Forward>
 // Either may come without the other.
 void begin_call(const Call& call);
 void end_call(bool polled_in_vain);
-// The same two for a call of the kind kOther, which try the short way first.
-[[gnu::always_inline]] inline void begin_plain_call(const Call& call) {
-  if (timer == nullptr || counts_bytes || call.activity != paths::Activity::kCall ||
-      !timer->enter_by_habit(call.number, call.caller.pc, call.caller.sp)) [[unlikely]]
-    begin_call(call);
-}
-[[gnu::always_inline]] inline void end_plain_call() {
-  if (timer == nullptr || !timer->leave_by_habit()) [[unlikely]]
-    end_call(/*polled_in_vain=*/false);
-}
 // Ends the call that this thread is in, if any, which will never return.
 void give_up_call();
 

@@ -48,13 +48,15 @@ class PartnerFinder {
 
   // MPI hands the same few handles out again and again, so an entry is simply replaced.
   void note_request(uint32_t request, Partner partner) {
-    if (Partner* known = requests_.entry(request)) *known = partner;
+    if (Partner* known = requests_.entry(request)) *(last_request_ = known) = partner;
   }
   Partner of_request(uint32_t request) {
     if (request == 0 || request == null_request_) return {Partner::kNobody};
     const Partner* known = requests_.entry(request, /*may_add=*/false);
     return known != nullptr ? *known : Partner{};
   }
+  // The place of the one that was noted last.
+  const void* last_request() const { return last_request_; }
 
  private:
   // Its members' keys in `ranks_` lie above `first_key`, and are never used for another.
@@ -74,6 +76,7 @@ class PartnerFinder {
   // Zero unless the trace's ranks are the world's, and negative until the recorder has its rank.
   int world_size_ = -1;
   uint32_t null_request_ = 0;
+  Partner* last_request_ = nullptr;
   uint32_t next_key_ = 0;
   uint32_t oldest_ = 0;
   Communicator communicators_[32];

@@ -18,12 +18,13 @@
 #include "recorder/library/c_library.h"
 #include "recorder_copies.h"
 #include "step_place.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local CallTimer* timer = nullptr;
-constinit std::atomic<const OwnPathFile*> path_file = nullptr;
-constinit uint8_t step_call = paths::kNoCall;
+LAGGARD_READS constinit std::atomic<const OwnPathFile*> path_file = nullptr;
+LAGGARD_READS constinit uint8_t step_call = paths::kNoCall;
 
 namespace {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
+#include <optional>
 #include <span>
 
 #include "address.h"
@@ -23,36 +23,21 @@ class SiteTable {
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
   bool is_empty() const { return used_ == 0; }
-  // It rises whenever what this table says of a known site may have changed.
-  uint32_t changes() const { return used_ + file_.stacks_unwound.load(std::memory_order_relaxed); }
-  // Whether the agent has had all that it needs to tell that site's path from others.
-  bool is_settled(uint16_t site) const {
-    return links_[site].copied == Copied::kAll &&
-           file_.sites[site].return_addresses.load(std::memory_order_relaxed) > 0;
-  }
+  uint16_t size() const { return used_; }
+  bool has_copied(uint16_t site) const { return links_[site].copied == Copied::kAll; }
 
-  // The agent has written the return addresses. Whatever they say, this reads only the own stack.
-  [[gnu::always_inline]] bool matches(uint16_t site, uint64_t pc, uint64_t sp) const {
-    const paths::Site& known = file_.sites[site];
-    if (known.pc != pc || known.sp != sp) return false;
-    const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
-    const uint64_t first = known.first_return_address;
-    if (count == 0 || sp == 0 || first + count > paths::kMaxReturnAddresses) return true;
-    const auto* stack = pointer_at<const uint64_t>(sp);
-    const uint64_t last_word = (stack_.end() - sp) / sizeof *stack - 1;
-    uint64_t differences = 0;
-#pragma GCC unroll 1
-    for (const paths::ReturnAddress& expected : std::span(&file_.return_addresses[first], count)) {
-      const uint64_t word = std::min<uint64_t>(expected.words_above_sp, last_word);
-      differences |= stack[word] ^ std::bit_cast<uint64_t>(expected);
-    }
-    return differences << (64 - kAddressBits) == 0;
-  }
+  // Copies that site's return addresses, if they all lie on the own stack. Returns how many.
+  std::optional<size_t> copy_callers(uint16_t site, std::span<paths::ReturnAddress> callers) const;
 
   // What a search for that caller reads first.
   [[gnu::always_inline]] void warm_up_search(const paths::Registers& caller) const {
     warm_up(&buckets_[bucket_of(caller.pc, caller.sp)], 1);
     warm_up(&site_of_pc_[hash(caller.pc, kBucketBits)], 1);
+  }
+  // Where a new site's copy of the stack will lie.
+  [[gnu::always_inline]] void warm_up_next() const {
+    const uint32_t copied = file_.stacks_copied.load(std::memory_order_relaxed);
+    warm_up_pages(&file_.stacks[copied % paths::kStackCopies], paths::kFirstInstalmentBytes);
   }
   // The second reads what the first has asked for.
   [[gnu::always_inline]] void warm_up_near(uint16_t site) const {
@@ -64,10 +49,10 @@ class SiteTable {
     warm_up(&file_.return_addresses[first], paths::kMaxFrames * sizeof(paths::ReturnAddress));
   }
 
-  void count_call(uint16_t site) {
+  void count_calls(uint16_t site, uint32_t calls) {
     if (site == paths::kNoSite) return;
     paths::Site& known = file_.sites[site];
-    if (known.calls < UINT16_MAX) ++known.calls;
+    known.calls = std::min<uint64_t>(known.calls + calls, UINT16_MAX);
     known.newest_at_last_call = used_ - 1;
   }
 
@@ -110,9 +95,9 @@ class SiteTable {
   };
 
   static constexpr int kBucketBits = 12;
-  static constexpr int kAddressBits = 48;  // Of a ReturnAddress.
 
   static uint32_t bucket_of(uint64_t pc, uint64_t sp) { return hash(pc ^ (sp << 20), kBucketBits); }
+  bool matches(uint16_t site, uint64_t pc, uint64_t sp) const;
   uint16_t search(uint64_t pc, uint64_t sp);
   void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters, bool is_cold);
 

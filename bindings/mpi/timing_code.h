@@ -8,6 +8,8 @@
 #define LAGGARD_TIMES [[gnu::section("laggard_timing")]]
 // That of a call by habit lies apart, since it needs nothing of the rest.
 #define LAGGARD_REPEATS [[gnu::section("laggard_habit")]]
+// So do the variables that every call reads.
+#define LAGGARD_READS [[gnu::section("laggard_read")]]
 
 // The linker defines these.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
@@ -15,6 +17,8 @@ extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_timing[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_timing[];
 extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_habit[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_habit[];
+extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_read[];
+extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_read[];
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace laggard::mpi {

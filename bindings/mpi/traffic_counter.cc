@@ -7,7 +7,7 @@ namespace laggard::mpi {
 using paths::CallSums;
 using paths::TrafficBook;
 
-constinit std::atomic<bool> has_shared_handles = false;
+LAGGARD_READS constinit std::atomic<bool> has_shared_handles = false;
 
 // The table has four times the room of the list. The stride leads out of the sites' dense part.
 [[gnu::noinline]] CallSums* TrafficCounter::search(paths::CallPlace place) {
@@ -44,19 +44,30 @@ LAGGARD_REPEATS void TrafficCounter::add_partner(Partner partner) {
       has_shared_handles.load(kRelaxed))
     return mark(CallSums::kLacksPartners);
 
-  // The table has twice the room of the list, so a search ends.
+  Listed& listed = listed_[number % std::size(listed_)];
+  if (std::exchange(listed.number, number) != number) listed.used = 0;
+#pragma GCC unroll 1
+  for (const Partner known : std::span(listed.partners, listed.used)) {
+    if (known == partner) return;
+  }
+  if (!link(number, partner)) return mark(CallSums::kLacksPartners);
+  if (listed.used < std::size(listed.partners)) listed.partners[listed.used++] = partner;
+}
+
+// The table has twice the room of the list, so a search ends.
+[[gnu::noinline]] LAGGARD_TIMES bool TrafficCounter::link(uint32_t number, Partner partner) {
   const TrafficBook::Link link = {number, partner};
   uint32_t slot = hash(std::bit_cast<uint64_t>(link), kLinkBits);
   for (; links_[slot] != 0; slot = (slot + 1) % std::size(links_)) {
-    if (book_.links[links_[slot] % TrafficBook::kLinks] == link) return;
+    if (book_.links[links_[slot] % TrafficBook::kLinks] == link) return true;
   }
   const uint32_t used = book_.links_used.load(kRelaxed);
-  if (used >= TrafficBook::kLinks || sums_->partners >= TrafficBook::kMostPartners)
-    return mark(CallSums::kLacksPartners);
+  if (used >= TrafficBook::kLinks || sums_->partners >= TrafficBook::kMostPartners) return false;
   book_.links[used] = link;
   book_.links_used.store(used + 1, std::memory_order_release);
   links_[slot] = kIsUsed | used;
   ++sums_->partners;
+  return true;
 }
 
 LAGGARD_REPEATS void TrafficCounter::add_partners_of(const Requests& requests) {

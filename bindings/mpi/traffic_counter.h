@@ -6,6 +6,7 @@
 
 #include "call_bytes.h"
 #include "file_requests.h"
+#include "lines_of_call.h"
 #include "partner_finder.h"
 
 namespace laggard::mpi {
@@ -48,6 +49,14 @@ class TrafficCounter {
     last_awaited_.sums = nullptr;
   }
 
+  // Those of the last call, beside this object's first.
+  void list_lines(LinesOfCall& lines) const {
+    lines.add(sums_);
+    lines.add(&sums_of_place_[home_of(sums_->place) % std::size(sums_of_place_)]);
+    lines.add(&listed_[(sums_ - book_.sums) % std::size(listed_)]);
+    lines.add(partners_.last_request());
+  }
+
  private:
   static constexpr auto kRelaxed = std::memory_order_relaxed;
   static constexpr int kPlaceBits = 14;
@@ -64,6 +73,8 @@ class TrafficCounter {
     sum.store(sum.load(kRelaxed) + more, kRelaxed);
   }
   void mark(uint32_t flags) { sums_->flags.store(sums_->flags.load(kRelaxed) | flags, kRelaxed); }
+  // False if there is no room.
+  bool link(uint32_t number, Partner partner);
   paths::CallSums* search(paths::CallPlace place);
 
   paths::TrafficBook& book_;
@@ -76,6 +87,13 @@ class TrafficCounter {
   } last_awaited_;
   TypeSizes type_sizes_;
   PartnerFinder partners_;
+  // Some partners that a place has in the book. They spare the search, whose slots lie far apart.
+  struct alignas(32) Listed {
+    uint16_t number = UINT16_MAX;  // Of the place.
+    uint16_t used = 0;
+    Partner partners[7];
+  };
+  Listed listed_[128];
   uint16_t sums_of_place_[1 << kPlaceBits] = {};
   uint16_t links_[1 << kLinkBits] = {};
 };

@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <optional>
 
-namespace laggard::mpi {
+namespace laggard::paths {
 
 class LoopTrial {
  public:
@@ -105,4 +105,4 @@ class LoopTrial {
   Word words_[std::tuple_size_v<State>] = {};
 };
 
-}  // namespace laggard::mpi
+}  // namespace laggard::paths
