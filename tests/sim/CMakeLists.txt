@@ -51,7 +51,7 @@ add_test(NAME simulation.segments_seed_71004351 COMMAND simulation --segments --
 add_test(NAME simulation.segments_seed_55008187 COMMAND simulation --segments --seed 55008187)
 add_test(NAME simulation.rough_seed_562204149 COMMAND simulation --rough --seed 562204149)
 foreach(seed 10330 10834 11204 20437 20662 20695 30031 40408 41155 41391 41824 2001049 2001811 2002234 3000437
-             4002247 4002394 5000338 5002098 897100042 897100357 897100414 897200395)
+             4002247 4002394 5000338 5002098 7000732 897100042 897100357 897100414 897200395)
   add_test(NAME simulation.rebooted_seed_${seed} COMMAND simulation --rebooted --seed ${seed})
 endforeach()
 add_test(NAME simulation.segments_seed_873000133 COMMAND simulation --segments --seed 873000133)

@@ -340,7 +340,7 @@ class TimedLifeCheck final : public LifeCheck {
       if (written_off_.contains(process.rank)) continue;
       const auto [began, ended] = life_of(process);
       const Time until = own_step == 0 ? std::min(ended, start + stretch->end)
-                         : own_step > process.steps.size()
+                         : own_step > process.steps.size() || ended_before(process, own_step)
                              ? ended
                              : process.clock.time_at(process.steps[own_step - 1].end_ns);
       const Time lived = std::max(until - std::max(began, start + stretch->begin), Time{});
