@@ -120,6 +120,9 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [old-recorders-without-preloading](old-recorders-without-preloading.md): Why `--no-mpi` does not trace a program with an earlier release's recorder.
 - [rows-on-each-beat](rows-on-each-beat.md): Rows leave their host on every beat, with no answer.
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
+- [the-coin](the-coin.md): The tracer's cost is measured against controls within one run.
+- [quiet-beats](quiet-beats.md): A steady process gets no look, and a full host rests.
+- [cold-calls](cold-calls.md): A cold call that publishes does not ask the kernel's clock.
 - [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.
 - [lives](lives.md): Each block says who lived in it, a death costs one step, and a crash draws on the reserve.
 - [control-tree](control-tree.md): Supervisors report through a tree.

@@ -26,7 +26,7 @@ from losses import BEAT, Losses, Share
 from timed_programs import PROGRAMS
 from tossed_run import CORES, Trial, run_trial
 
-MOST_A_SECOND = {"wake-ups": 60, "samples": 120, "looks": 30}
+MOST_A_SECOND = {"wake-ups": 50, "samples": 60, "looks": 15}  # For LAMMPS on 32 cores.
 
 
 def report(trial: Trial, skipped_seconds: float) -> tuple[Share, dict[str, float]]:

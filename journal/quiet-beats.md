@@ -1,0 +1,23 @@
+# A steady process gets no look, and a full host rests
+
+**Problem.** Beside 32 ranks of LAMMPS the tracer's threads took 16.7 ms/s in 63 wake-ups a second, and [the coin](the-coin.md) gave 0.23% ±0.09 for the beats alone. The naming thread had 9.3 ms/s of that.
+Its profile is flat: everything is cold on each beat, and no function has over 2%. So work must be left out, and not tuned.
+
+## What was built
+
+- **Steadiness.** On a beat the naming thread takes a process's samples and reads its meters. It looks only if a stretch has taken 40 ms more or less than expected, a sample has a strange name,
+  12 samples have come, the log of visits is nearly full, or 10 s have passed. A process that polls, sleeps, has working threads or runs Python always gets its look.
+- **Rests from 16 ranks on,** if the run has one aggregator.
+- **Fewer readings of clocks** in peeks and between moves.
+
+`bench/books/audit.py --steady` has programs that seldom change: late in the run, one rank stalls, one gains a function, and one swaps two that are equally long. With 16 ranks all four seeds were right either way.
+With steadiness 2.0, 1.3, 3.8 and 2.2% of the worst rank's time were misplaced, and without it 1.7, 1.4, 4.3 and 2.7%.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Rests for every run, or for all from 16 ranks on | The second was built. Failovers of small runs then took longer than the 2 s that the simulation requires |
+| Errors and notes only every few looks | Not built. It saved a quarter of the naming thread in a prototype. That is about 0.02% of the run, for stated errors that are up to 9 s old |
+| [Moving the aggregator from core to core](../experiments/aggregator-takes-turns) | The time between beats, where the blocks lay, cost 0.13% ±0.06 with it and 0.15% ±0.08 without. The aggregator took 3.4 ms/s in place of 2.0 |
+| No moves at all | Not run. With them, a beat of 12 ms of processor time cost LAMMPS 1.7 ms. A block without them costs about 0.7 of its time |
