@@ -21,6 +21,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
+- [lost_host_dates_an_earlier_death_too_late](lost_host_dates_an_earlier_death_too_late.md): A rank that died before its host was lost can get too late a time of death.
 - [silent_store_holds_up_the_start](silent_store_holds_up_the_start.md): A store's host that never answers keeps all rows on their hosts for 15 s.
 - [host_lost_with_no_unsaved_row_is_unknown_to_close](host_lost_with_no_unsaved_row_is_unknown_to_close.md): A host that is lost with no unsaved row is unknown to `close`.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
