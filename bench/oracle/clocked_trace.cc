@@ -47,6 +47,26 @@ Whereabouts whereabouts_in(const Json& event) {
           .ended_ms = event.at("ended_ms")};
 }
 
+// Those of the first step.
+std::vector<format::OwnTraffic> stated_partners(const Source& source) {
+  std::vector<format::OwnTraffic> all(source.ranks());
+  std::vector<int> others;
+  for (const NeighbourSource& wait : source.neighbours) {
+    for (uint32_t rank = 0; rank < source.ranks(); ++rank) {
+      format::OwnTraffic::Site& site = *all[rank].add_sites();
+      site.set_name(source.regions()[wait.region].name);
+      site.set_is_stated(true);
+      site.set_calls(1);
+      site.mutable_partners()->set_everyone(!wait.read);
+      if (!wait.read) continue;
+      wait.read(0, rank, others);
+      for (const int other : others)
+        site.mutable_partners()->add_offsets(other - static_cast<int>(rank));
+    }
+  }
+  return all;
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Writes timings as a trace with a clock");
   std::string timings;
@@ -61,6 +81,7 @@ int run(int argc, char** argv) {
   app.add_option("--out", out)->required();
   app.add_option("--region-names", columns.region_names)->delimiter(',');
   app.add_option("--wait-regions", columns.wait_regions)->delimiter(',');
+  app.add_option("--neighbours", columns.neighbours);
   app.add_option("--host-ranks", host_ranks, "Ranks on each host; by default hosts are unknown");
   app.add_option("--group-names", group_names, "In the order of their ranks")->delimiter(',');
   app.add_option("--group-sizes", group_sizes)->delimiter(',');
@@ -102,6 +123,7 @@ int run(int argc, char** argv) {
     add_deaths(events, source->regions(), steps, steps.end() == source->steps(), builder);
     builder.add_steps(source->regions(), grid, blocks);
   }
+  if (!source->neighbours.empty()) builder.set_traffic(stated_partners(*source));
   std::vector<Whereabouts> places;
   for (const Json& some : events.at("whereabouts")) places.push_back(whereabouts_in(some));
   builder.end(places.empty() ? format::End::FINISHED : format::End::INTERRUPTED, places).write(out);

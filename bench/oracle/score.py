@@ -32,6 +32,7 @@ from program import Array, Program, noise_in
 from report_claims import check_report
 from simulations import Climate, Coupled, Solver
 from stall_claims import check_diff, check_stragglers
+from stated import statement_of
 from training import Training
 from truth import FULL_DETAIL, Marks, Tracing, Truth
 from wide import ManyRegions, Particles, WideClimate
@@ -68,13 +69,13 @@ def search_steps_of(seed: int, large: str) -> int:
 
 def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (), commands: Sequence[str] = COMMANDS,
          keep: Path | None = None, long: bool = False, ranks: int = 0, counts: bool = False,
-         large: str = "none") -> Marks:
+         large: str = "none", partners: str = "none") -> Marks:
     program = draw(seed, measured, long, ranks, counts)
     run = program.run()
     tracing = Tracing(program, program.length(run), laggard, writer, search_steps_of(seed, large),
-                      READ_STEPS if large == "excerpts" else 0)
+                      READ_STEPS if large == "excerpts" else 0, statement_of(seed, partners))
     marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {tracing.search_steps or 'all'} steps searched, "
-                         f"{run.wall / 1e9:.3g} s:", *program.story])
+                         f"{tracing.statement} partners, {run.wall / 1e9:.3g} s:", *program.story])
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
         try:
@@ -154,6 +155,8 @@ def main() -> int:
     parser.add_argument("--large", choices=["none", "half", "all", "excerpts"], default="none",
                         help="the runs whose report has room for as few steps as that of a large run; with "
                         "--long, `excerpts` reads each as one that is longer still")
+    parser.add_argument("--partners", choices=["none", "true", "missing", "stale", "mixed"], default="none",
+                        help="how well the programs state their neighbours")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
     parser.add_argument("--keep", type=Path, help="a folder for the traces. Those that it has are used again, so "
                         "empty it when the writing of traces has changed")
@@ -171,7 +174,7 @@ def main() -> int:
     writer = args.writer or args.laggard.with_name("clocked_trace")
     each = partial(mark, laggard=args.laggard.resolve(), writer=writer.resolve(),
                    measured=measured, commands=args.commands, keep=args.keep, long=args.long, ranks=args.ranks,
-                   counts=args.counts, large=args.large)
+                   counts=args.counts, large=args.large, partners=args.partners)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         marks = dict(zip(seeds, pool.map(each, seeds)))
     for of in marks.values() if args.explain else []:

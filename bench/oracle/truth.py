@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from events import calm, events_of, rows_of
 from program import Array, Program, Run
+from stated import flags_for
 
 Record = dict[str, Any]
 # For each way of tracing that gives detail up, the one that does not.
@@ -52,10 +53,11 @@ class Tracing:
     """How a program's runs are traced: by steps or ticks, with a clock or without, and on what budget."""
 
     def __init__(self, program: Program, wall: float, laggard: Path, writer: Path, search_steps: int = 0,
-                 read_steps: int = 0) -> None:
+                 read_steps: int = 0, statement: str = "none") -> None:
         """With `search_steps`, the report has room for only so many steps, as it has in a large run. With
-        `read_steps`, it reads an excerpt of so many, as it does of a long run."""
-        self.read_steps = read_steps
+        `read_steps`, it reads an excerpt of so many, as it does of a long run. `statement` says how well the
+        program states its neighbours."""
+        self.read_steps, self.statement = read_steps, statement
         self.program, self.laggard, self.writer, self.search_steps = program, laggard, writer, search_steps
         random = program.random
         self.kind = str(random.choice(list(program.tracings), p=list(program.tracings.values())))
@@ -68,7 +70,8 @@ class Tracing:
     def trace(self, run: Run, kind: str, path: Path) -> Array:
         """Returns the exact values of the trace. One that is at `path` already is kept if it has the same values."""
         values = np.rint(self.program.in_ticks(run, self.tick) if kind == "ticks" else run.values)
-        key = " ".join([kind, *(str(zlib.crc32(of.tobytes())) for of in [values, *self.program.counts.values()])])
+        key = " ".join([kind, self.statement,
+                        *(str(zlib.crc32(of.tobytes())) for of in [values, *self.program.counts.values()])])
         key_path = path.with_suffix(".key")
         if not (path.exists() and key_path.exists() and key_path.read_text() == key):
             with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
@@ -82,6 +85,7 @@ class Tracing:
         np.save(path.with_suffix(".npy"), values.astype(np.int64))
         words: list[object] = [path.with_suffix(".npy"), "--out", path, "--region-names", ",".join(program.names),
                                "--wait-regions", ",".join(program.names[region] for region in program.waits)]
+        words += flags_for(program, self.statement, path.parent)
         if kind in ("replay", "budget"):
             if program.host_ranks:
                 hosts = path.with_suffix(".hosts")

@@ -28,6 +28,9 @@ struct Meeting {
   std::vector<float> stays_ns = {};
   size_t planes_of_span = 1;
 
+  // By plane: which of the model's partners the trace has recorded for it. Empty if it has none.
+  std::vector<uint8_t> recorded = {};
+
   void stay(size_t plane, std::span<float> clocks) const;
 
   // The part of a line over all ranks that is of those with the wait.

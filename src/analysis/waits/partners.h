@@ -19,13 +19,16 @@ struct Partners {
   std::vector<uint32_t> firsts = {};   // Or for its group. For each rank, the first of that.
   std::vector<uint32_t> strides = {};  // Or for its neighbours on a grid. The last is `ranks`.
   bool wraps = false;
+  // Or rank r for `others` from `ends[r - 1]` up to `ends[r]`.
+  std::vector<uint32_t> ends = {};
+  std::vector<uint32_t> others = {};
 
   bool suits(size_t count) const { return ranks == 0 || ranks == count; }
   // Whether these all wait for each other.
   bool joins(std::span<const uint32_t> some) const;
   // From when each rank arrives to when it may leave. `pull` stands in for partners that are not
   // known: it is the share of its lead over the last rank that each gives up.
-  void wait(std::span<const float> arrivals, float pull, std::span<float> ends) const;
+  void wait(std::span<const float> arrivals, float pull, std::span<float> leavings) const;
   bool operator==(const Partners&) const = default;
 };
 

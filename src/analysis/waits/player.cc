@@ -131,7 +131,9 @@ bool Player::arrive(uint32_t plane, size_t place, const MeetingTimes& times) {
   // The clocks still hold some of the earlier errors.
   error_ns_ = std::max(analysis::error_ns(input_.sample, plane, model_.meetings[place]),
                        input_.sample.whole() ? (1 - kGain) * error_ns_ : 0);
-  model_.met.push_back(choose_partners(place, times));
+  const std::vector<uint8_t>& recorded = model_.meetings[place].recorded;
+  model_.met.push_back(recorded.empty() ? choose_partners(place, times)
+                                        : confirm_partners(place, recorded[plane], times));
   return true;
 }
 
@@ -188,6 +190,14 @@ void Player::leave(uint32_t plane, size_t place, std::span<const float> stayed_n
 
 // By how much a rank may seem to leave before a true partner has come.
 float Player::doubt_ns() const { return shows_steps_ ? static_cast<float>(error_ns_) : INFINITY; }
+
+// A wait among neighbours may hold a collective in some steps.
+uint8_t Player::confirm_partners(size_t place, uint8_t recorded, const MeetingTimes& times) {
+  const bool all_met =
+      recorded != WaitModel::kEveryone &&
+      play(place, WaitModel::kEveryone, times).ns < kLessInOne * play(place, recorded, times).ns;
+  return all_met ? WaitModel::kEveryone : recorded;
+}
 
 // Those that have fitted best so far, unless others plainly do now, as a barrier does that comes in
 // every twentieth step.

@@ -81,6 +81,7 @@ class Player {
   }
 
  private:
+  uint8_t confirm_partners(size_t place, uint8_t recorded, const MeetingTimes& times);
   uint8_t choose_partners(size_t place, const MeetingTimes& times);
   Misfit measure(const MeetingTimes& times) const;
   float doubt_ns() const;

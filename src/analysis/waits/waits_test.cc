@@ -42,6 +42,38 @@ bool are_in_a_team_or_meet(size_t step, uint32_t a, uint32_t b) {
   return a / 16 == b / 16 || step % 20 == 19;
 }
 
+// As on an unstructured mesh, which no search can find.
+bool are_drawn_neighbours(size_t /*step*/, uint32_t a, uint32_t b) {
+  return draw(std::min(a, b), std::max(a, b)) < 0.04;
+}
+
+// Each rank states the neighbours of the rank so far on.
+Answer with_stated_neighbours(const Program& program, uint32_t shift) {
+  std::vector<format::OwnTraffic> ranks(64);
+  for (uint32_t rank = 0; rank < ranks.size(); ++rank) {
+    format::OwnTraffic::Site& site = *ranks[rank].add_sites();
+    site.set_name("exchange");
+    site.set_is_stated(true);
+    site.set_calls(1);
+    for (uint32_t other = 0; other < ranks.size(); ++other) {
+      if (other != rank && are_drawn_neighbours(0, (rank + shift) % 64, other))
+        site.mutable_partners()->add_offsets(static_cast<int>(other - rank));
+    }
+  }
+  return Answer(program.trace(program.builder().set_traffic(ranks)));
+}
+
+TEST(Waits, RecordedPartnersGiveOneTrueFigureAndStaleOnesAreLeftOut) {
+  const Program program = delayed(60).wait_for(are_drawn_neighbours);
+  const double truth_ns = program.wall_ns() - delayed(0).wait_for(are_drawn_neighbours).wall_ns();
+  const Saving recorded = with_stated_neighbours(program, 0).finding().saving();
+  EXPECT_NEAR(recorded.least_ns / truth_ns, 1, 0.1);
+  EXPECT_NEAR(recorded.most_ns / truth_ns, 1, 0.1);
+  const double searched_ns = Answer(program.trace()).report.account.communication_ns;
+  EXPECT_GT(searched_ns, truth_ns / 2);
+  EXPECT_EQ(with_stated_neighbours(program, 7).report.account.communication_ns, searched_ns);
+}
+
 TEST(Waits, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
   for (const auto partners : {are_neighbours, are_in_a_team_or_meet}) {
     const Program program = delayed(60).wait_for(partners);
