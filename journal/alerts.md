@@ -137,6 +137,9 @@ and to the hosts' means of every region, in each span of 2.56 s. Medians of a sa
 
 Unmodified LAMMPS, GROMACS, Meep and OpenFOAM each ran three times for 125 s on an idle machine, and got no alert. That is weak evidence: it is 25 minutes of steady loads, with no regrid and no long checkpoint.
 
+On a machine that was busy with compilers, a rival took a share of one of three LAMMPS ranks' cores for 75 s, and that was not told. The trace shows why: the ranks' levels swung by a fifth from the other load, and that rank was the slowest
+for at most 35 s at a stretch. A stop in the same run was told after 13 s.
+
 ## Wrong guesses
 
 - The measured timings were first borrowed whole, as each rank's work over its own median. But a rank of MITgcm on those shared machines is a third slower than its median for 32 steps in one case of a hundred,
