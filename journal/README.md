@@ -152,6 +152,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [who-waits-for-whom](who-waits-for-whom.md): Models of the waits, slow transfers, and savings as their bounds.
 - [causes-that-overlap](causes-that-overlap.md): Pipelines, the partners of groups, and bad links and moving load beside other causes.
 - [the-last-pass](the-last-pass.md): A last test of the findings' words, and ranges that follow the misfit of each wait.
+- [stored-sums](stored-sums.md): A long run is answered from sums beside its trace, and a wide one with fewer passes.
 - [facts-and-estimates](facts-and-estimates.md): Each fact is measured again on the steps that it names, and each estimate is worded as one.
 - [short-report](short-report.md): The report opens with one decision, and steps can end at a call site.
 - [pricing](pricing.md): The coupling, fixes by their words, and when a saving is a range.
