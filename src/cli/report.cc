@@ -21,7 +21,7 @@ constexpr size_t kPageRows = 10;
 constexpr size_t kEveryStep = 1'000'000'000'000;
 // A report takes seconds if each step has more values than this.
 constexpr size_t kValuesOfSlowStep = 4'000'000;
-constexpr int kKeptBytes = 128 << 20;
+constexpr int kKeptBytes = 1 << 30;
 
 struct Flags {
   TraceFlags trace;

@@ -5,6 +5,7 @@
 #include "analysis/patterns/structure.h"
 #include "analysis/sample/replay.h"
 #include "analysis/sample/ticks.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -58,10 +59,11 @@ Unexplained unexplained_by(const Replay& replay, const Sample& values, const Wai
   const size_t ranks = values.ranks();
   const size_t span = model.meetings[0].planes_of_span;
   const size_t followed = model.has_barriers() ? kFollowedValues / kSpans / ranks + 1 : span;
-  Unexplained all(model.meetings.size());
-  Line clocks(ranks);
-  for (size_t first = 0; first < values.planes(); first += span) {
-    for (std::vector<Line>& spans : all) spans.emplace_back(ranks);
+  const size_t spans = (values.planes() + span - 1) / span;
+  Unexplained all(model.meetings.size(), std::vector<Line>(spans));
+  const auto follow_span = [&](size_t index, Line& clocks) {
+    const size_t first = index * span;
+    for (std::vector<Line>& lines : all) lines[index].resize(ranks);
     const auto planes =
         thinned<uint32_t>(all_but({}, std::min(span, values.planes() - first)), followed);
     for (const size_t i : indexes(planes.size() * all.size())) {
@@ -73,14 +75,20 @@ Unexplained unexplained_by(const Replay& replay, const Sample& values, const Wai
       const std::span<const float> own = meeting.own(ns);
       const auto usual_ns = static_cast<float>(middle(thinned(own, kFewestRanks)));
       const float gain = model.all_meet(plane, place) ? 0 : kClockGain;
-      const std::span<float> sums = meeting.own(all[place].back());
+      const std::span<float> sums = meeting.own(all[place][index]);
       for (size_t rank = 0; float& clock : meeting.own(clocks)) {
         clock += gain * (own[rank] - usual_ns);
         sums[rank] += own[rank] / static_cast<float>(planes.size());
         ++rank;
       }
     }
-  }
+  };
+  // The clocks carry over from one span to the next only where those follow each other.
+  const size_t chain = values.whole() ? spans : 1;
+  query::parallel_for(spans / chain, [&](size_t first) {
+    Line clocks(ranks);
+    for (const size_t index : indexes(first, first + chain)) follow_span(index, clocks);
+  });
   return all;
 }
 
@@ -104,7 +112,7 @@ bool add_stays(const Replay& replay, const Sample& values, WaitModel& model,
   bool any = false;
   for (size_t place = 0; std::vector<Line> & spans : unexplained_by(replay, values, model)) {
     Meeting& meeting = model.meetings[place++];
-    for (const size_t span : indexes(spans.size())) choose(meeting, span, spans[span]);
+    query::parallel_for(spans.size(), [&](size_t span) { choose(meeting, span, spans[span]); });
     const Line more = flattened(spans);
     if (std::ranges::count(more, 0.0F) == std::ssize(more) || wander(spans)) continue;
     add_to(meeting.stays_ns, more);
@@ -121,7 +129,8 @@ std::vector<double> leads_ns(const Sample& values, const WaitModel& model, size_
       thinned<uint32_t>(all_but({}, std::min(length, values.planes() - span * length)), kFewPlanes);
   std::vector<std::vector<size_t>> parts = mapped(model.meetings, &Meeting::work);
   for (const size_t column : flattened(parts)) parts.push_back({column});
-  return mapped(parts, [&](const std::vector<size_t>& columns) {
+  return query::parallel_map(parts.size(), [&](size_t part) {
+    const std::vector<size_t>& columns = parts[part];
     Line sums(values.ranks());
     Line line(values.ranks());
     for (const size_t plane : planes) {
