@@ -91,7 +91,7 @@ void SideFile::write(std::string_view name, std::string_view bytes, uint64_t mos
     const File file(path(), O_RDONLY | O_NONBLOCK);
     // A power loss may leave zeros, or nothing.
     const Word first = word_of(file.read(0, kMagic.size()));
-    if (first != kMagic && first != Word())
+    if (first != kMagic && std::ranges::count(first, '\0') < std::ssize(first))
       throw Error("{} is in the way, and is no file of sums", printable(path().string()));
     for (const auto& [header, offset] : parts_in(file, key_)) {
       if (header.name != word_of(name) && is_trusted(path(), trace_))

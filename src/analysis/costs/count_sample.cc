@@ -51,10 +51,8 @@ CountSample::CountSample(const Input& input)
     });
   }
   const auto blocks = mapped(by_block, [](const auto& of) { return of.first; });
-  const size_t block_values =
-      size_t{kBlockSteps} * trace.ranks() * (trace.regions().size() + counts());
-  for (const size_t block :
-       thinned<size_t>(blocks, std::clamp(kMostValues / block_values, kLeastBlocks, kMostBlocks))) {
+  const size_t most = affordable_blocks(trace, input.series, kMostValues, kLeastBlocks);
+  for (const size_t block : thinned<size_t>(blocks, std::min(most, kMostBlocks))) {
     const std::vector<size_t>& planes = by_block[block];
     for (const size_t plane : planes) {
       for (const size_t count : indexes(counts()))

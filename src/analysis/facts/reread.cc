@@ -14,7 +14,7 @@
 namespace laggard::analysis {
 namespace {
 
-// However large they are, a question is answered from so many blocks.
+// However large they are, a question is answered from so many blocks of the usual length.
 constexpr size_t kLeastBlocks = 4;
 // And from so many times more if it needs only their levels, which take a tenth of the time.
 constexpr size_t kLevelsPerValues = 2;
@@ -306,7 +306,8 @@ std::vector<float> Evidence::totals_ns(size_t first_quarter, size_t quarters) co
 std::vector<Evidence> reread(const query::Trace& trace, Series& series,
                              std::span<const Question> questions, const Effort& effort,
                              const Sample* decoded) {
-  const size_t affordable = affordable_blocks(trace, series, effort.measured_values);
+  const size_t affordable = std::max(
+      affordable_blocks(trace, series, effort.measured_values, kLeastBlocks), kFewestBlocks);
   std::vector<Evidence> found(questions.size());
   std::vector<size_t> counts(questions.size());
   std::map<uint32_t, std::vector<Sheet>> sheets;  // By block.
@@ -314,8 +315,7 @@ std::vector<Evidence> reread(const query::Trace& trace, Series& series,
     const auto own = by_block(series, questions[i].moments);
     auto blocks = mapped(own, [](const auto& of) { return of.first; });
     const bool by_levels = decoded != nullptr && levels_can_answer(trace, questions[i]);
-    const size_t most_blocks =
-        std::max(affordable, kLeastBlocks) * (by_levels ? kLevelsPerValues : 1);
+    const size_t most_blocks = affordable * (by_levels ? kLevelsPerValues : 1);
     found[i].is_whole = blocks.size() <= most_blocks && !lacks_blocks(trace, series, blocks);
     if (blocks.size() > most_blocks && !questions[i].telling_moments.empty())
       blocks = mapped(by_block(series, questions[i].telling_moments),

@@ -212,11 +212,13 @@ Effort Effort::reading(const query::Trace& trace, size_t steps) const {
   return own;
 }
 
-size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values) {
+size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values,
+                         size_t least_blocks) {
   size_t planes = kBlockSteps;
   for (const size_t block : blocks_of(trace, series))
     planes = std::max(planes, trace.block(block).shape.windows.size());
-  return values / std::max<size_t>(planes * trace.ranks() * series.regions.size(), 1);
+  return std::max(values / std::max<size_t>(planes * trace.ranks() * series.regions.size(), 1),
+                  (least_blocks * kBlockSteps + planes - 1) / planes);
 }
 
 Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
@@ -231,8 +233,8 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
   const size_t count =
       std::min(std::max(most_planes * 3 / 4, kFewestPlanes),
                std::clamp(kMostComparisons / series.moments.size(), kFewPlanes, kMostStandIns));
-  const size_t most_blocks =
-      std::max(affordable_blocks(trace, series, effort.decoded_values), kLeastBlocks);
+  const size_t most_blocks = std::max(
+      affordable_blocks(trace, series, effort.decoded_values, kLeastBlocks), kFewestBlocks);
   Chooser chooser(trace, series);
   choose_evenly(series, blocks_of(trace, series).size(), count / 2, most_blocks, chooser);
   chooser.choose_leaders();

@@ -28,8 +28,12 @@ struct Effort {
   Effort reading(const query::Trace& trace, size_t steps) const;
 };
 
-// How many of the series' blocks hold so many values.
-size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values);
+// How many of the series' blocks hold so many values, or else as many steps as `least_blocks` of
+// the usual length.
+size_t affordable_blocks(const query::Trace& trace, const Series& series, size_t values,
+                         size_t least_blocks);
+// However long they are, one block cannot show that something lasts.
+inline constexpr size_t kFewestBlocks = 2;
 
 struct Choice {
   std::vector<uint32_t> moments;    // Rising.
