@@ -99,7 +99,8 @@ def lengthen(source: Path, target: Path, steps: int) -> None:
         for ledger, block, length, body, digest in itertools.cycle(blocks):
             if step >= steps:
                 break
-            own = changed(block, {FIRST_STEP: step}, (DEPARTURES, ENDINGS, *((PLACEMENT, ORIGINS) if index > 2 else ())))
+            told = (PLACEMENT, ORIGINS) if index > 2 else ()
+            own = changed(block, {FIRST_STEP: step}, (DEPARTURES, ENDINGS, *told))
             step += length
             totals = changed(ledger, {NEXT_STEP: step, SAVED_THROUGH: step}, (ROLL, GONE))
             write(build([(LEDGER << 3 | 2, totals), (BLOCK << 3 | 2, own)]), body, digest)

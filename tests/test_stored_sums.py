@@ -1,4 +1,4 @@
-"""The sums that readers keep beside a long trace: the answers are the same with them, without them, and with bad ones."""
+"""The sums that readers keep beside a long trace: its answers are the same with them, without, and with bad ones."""
 
 import json
 import shutil
@@ -18,8 +18,8 @@ EXACT = ["saved_steps", "max_ns", "mean_ns", "regions", "tree", "change", "proce
 @pytest.fixture(scope="module")
 def made(module_laggard):
     """A long trace whose sums were made by its first report, and that report."""
-    module_laggard("simulate", "--pattern", "hotspots", "--ranks", 12, "--steps", 1024, "--seed", 3, "--planted", "planted.jsonl",
-                   "--out", "short.lag")
+    module_laggard("simulate", "--pattern", "hotspots", "--ranks", 12, "--steps", 1024, "--seed", 3,
+                   "--planted", "planted.jsonl", "--out", "short.lag")
     lengthen(module_laggard.folder / "short.lag", module_laggard.folder / "t.lag", STEPS)
     first = module_laggard.json("report", "t.lag")[0]
     return module_laggard, first

@@ -353,7 +353,7 @@ class Trace:
         return np.array(snapshot.json("weights", _select(snapshot, steps, ranks, once, group)), np.int64)
 
     def history(self, ranks: Ranks) -> pd.DataFrame:
-        """These ranks' mean work in a step beside that of all, for a few spans of steps, as `laggard history` has it."""
+        """These ranks' mean work in a step beside that of all, in a few spans of steps, as in `laggard history`."""
         import pandas as pd
 
         snapshot = self._snapshot
