@@ -60,6 +60,8 @@ About one fresh seed in 400 of `simulation --rebooted` failed. These were the ca
 
 Then 3,250 fresh seeds had three failures. Two were a slip in the mended checker. The third is open: see [a death that only a copy had heard of](bugs/lost_host_dates_an_earlier_death_too_late.md).
 
+A further 750 had [one that has no lost host](bugs/step_after_the_way_back_is_no_part_of_a_life.md).
+
 The new segments changed a race in `Ticks.AfterAGapBeginAfterTheEndOfARankThatHadNone`, which had passed by luck. The kept segment of a rank that had departed still said that it kept its steps, and so
 forbade the others ticks for good. To ignore that when the segment was read made salvage change its schedule for ever, since each new leaf reads it before it has the roll. The leaf now ignores it when it reports, and the root goes by leaves that know the roll.
 

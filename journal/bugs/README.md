@@ -22,6 +22,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [lost_host_dates_an_earlier_death_too_late](lost_host_dates_an_earlier_death_too_late.md): A rank that died before its host was lost can get too late a time of death.
+- [step_after_the_way_back_is_no_part_of_a_life](step_after_the_way_back_is_no_part_of_a_life.md): A step just after the way back from ticks fails the check of a rank that has finished.
 - [silent_store_holds_up_the_start](silent_store_holds_up_the_start.md): A store's host that never answers keeps all rows on their hosts for 15 s.
 - [host_lost_with_no_unsaved_row_is_unknown_to_close](host_lost_with_no_unsaved_row_is_unknown_to_close.md): A host that is lost with no unsaved row is unknown to `close`.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
