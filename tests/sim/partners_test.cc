@@ -8,16 +8,17 @@
 namespace laggard::sim {
 namespace {
 
-TEST(Partners, AreRightOrUnknown) {
-  TraceCounts all;
+// They give way in the runs that are short of budget.
+TEST(Partners, AreRightOrUnknownAndInMostRunsAllKnown) {
+  int whole = 0;
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    all += simulate(seed, {.partners = true}).counts;
-    all += simulate(seed, {.partners = true, .segments = true}).counts;
-    all += simulate(seed, {.partners = true, .rebooted = true}).counts;
-    all += simulate_job(seed, {.partners = true}).counts;
+    for (const Outcome& of :
+         {simulate(seed, {.partners = true}), simulate(seed, {.partners = true, .segments = true}),
+          simulate(seed, {.partners = true, .rebooted = true}),
+          simulate_job(seed, {.partners = true})})
+      whole += of.counts.known_partners > 0 && of.counts.unknown_partners == 0 ? 1 : 0;
   }
-  // They give way in many of these runs, but the check must have had something to judge.
-  EXPECT_GT(all.known_partners, all.unknown_partners / 2);
+  EXPECT_GE(whole, 48) << "of 80";
 }
 
 TEST(Partners, TheCheckNoticesOneTooFew) {
