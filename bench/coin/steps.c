@@ -14,6 +14,12 @@
 #include <string.h>
 #include <time.h>
 
+#ifndef TOSS_FROM  // For linters.
+#define STEP_CALLS 1
+#define TOSS_FROM 1000
+#define PLANTED 0.0
+#endif
+
 // No function here has more arguments, and none has a floating-point one.
 #define PARAMETERS \
   long a, long b, long c, long d, long e, long f, long g, long h, long i, long j, long k, long l
@@ -49,7 +55,8 @@ static void plant(int64_t ns) {
     planted_beat = beat;
     lost_ns = PLANTED * kBeatNs;
   } else if (steps > TOSS_FROM && !goes_straight) {
-    lost_ns = PLANTED * (double)(begins_ns[TOSS_FROM] - begins_ns[TOSS_FROM / 2]) / (TOSS_FROM / 2);
+    const int half = TOSS_FROM / 2;
+    lost_ns = PLANTED * (double)(begins_ns[TOSS_FROM] - begins_ns[half]) / half;
   }
   while ((double)(now_ns() - ns) < lost_ns) continue;
 }

@@ -37,8 +37,8 @@ static int order(const void* a, const void* b) {
 
 int main(int count, char** words) {
   const int rounds = count > 1 ? atoi(words[1]) : 400;
-  volatile char* const memory = calloc(kWorkBytes, 1);
   if (rounds < 1 || rounds > kMostRounds || laggard_init(0, 1) != LAGGARD_OK) return 2;
+  volatile char* const memory = calloc(kWorkBytes, 1);
   int region = 0;
   for (int number = count > 2 ? atoi(words[2]) : 40; number > 0; --number) {
     char name[32];
