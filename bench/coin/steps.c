@@ -17,7 +17,7 @@
 #ifndef TOSS_FROM  // For linters.
 #define STEP_CALLS 1
 #define TOSS_FROM 1000
-#define PLANTED 0.0
+#define PLANTED 0.003
 #endif
 
 // No function here has more arguments, and none has a floating-point one.

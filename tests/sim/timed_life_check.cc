@@ -369,10 +369,12 @@ class TimedLifeCheck final : public LifeCheck {
     const bool is_whole = trace_.state() == "finished" && evidence_.has_true_times() &&
                           !trace_.windows().empty() && trace_.windows().back().saved();
     // A stated error excuses only runs that have a reason for one. Without the run's clock, only
-    // calendars tell steps that lie beside a finished rank's last from those of a late rank.
+    // calendars tell steps that lie beside a finished rank's last from those of a late rank, and
+    // only they date a host that left before it was told that clock.
     const Scenario& scenario = evidence_.scenario;
     const bool may_err = evidence_.faults.moved_clocks || evidence_.faults.reset_run_clock ||
-                         (!scenario.calendars_agree && scenario.has_phase(Phase::Gait::kUnequal));
+                         (!scenario.calendars_agree &&
+                          (scenario.has_phase(Phase::Gait::kUnequal) || scenario.gives_back_host));
     const Time slack = kTimesAgreeWithin + (may_err ? trace_.clock_error_ms() * 1ms : 0ms);
     require(elapsed <= ended - began + slack &&
                 (!is_whole || elapsed + longest_tail >= ended - began - slack),
