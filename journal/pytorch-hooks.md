@@ -67,6 +67,9 @@ That makes about 25 µs for a step of the example. `bench/recorder/torch_overhea
 The first figure is ten times the sum of the parts. Cold caches and the switching itself, which makes Python forget what it has cached about each class, may both be in it. We have not told them apart.
 It is 0.6% of the example's step, and passes 1% for steps under 25 ms. The other two methods were too noisy there to show 1%.
 
+On an idle machine of 32 cores the second method gave 235, 860 and 1,235 µs of 22 to 23 ms, each with a standard error of 300 µs. Six whole runs took 22.3 to 26.7 ms a step, traced or not.
+So the hooks may cost several percent of such steps, and we still have not found where.
+
 ## The package's calls
 
 We took `ctypes` over an extension module, since one file then serves every Python, and building needs no Python headers. `PyDLL` keeps the interpreter's lock, which another thread could otherwise hold for 5 ms.

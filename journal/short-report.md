@@ -34,6 +34,8 @@ Each has a size, so each is held against the answer's.
 | The demo, on 1,024 ranks | 6, 1 | 1, 0 |
 | Athena++ on two hosts | 2, 1 | 9, 3 |
 
+Following the decision on the tutorial's program gave 5.02 ms a step, where it had promised 4.93 to 7.37 ms for 10.7.
+
 The oracle reads the decision, the short savings and the new sentences too. On 140 fresh runs its score is the same before and after: no false fact, 6 runs with a false statement, 159 of 188 causes named, and 226 of 235 ranges that hold.
 The short report had 24 savings for dealing work out that the longer one gives as "less" or not at all, and none was off twofold.
 
