@@ -14,6 +14,14 @@
 #include <string.h>
 #include <time.h>
 
+#ifndef STEP  // As for the metronome.
+#define STEP MPI_Barrier
+#define STEP_IS_OF_MPI
+#define STEP_CALLS 1
+#define TOSS_FROM 20000
+#define PLANTED 0.0
+#endif
+
 #ifndef TOSS_FROM  // For linters.
 #define STEP_CALLS 1
 #define TOSS_FROM 1000
@@ -65,8 +73,8 @@ static void count_call(void) {
   if (calls++ % STEP_CALLS != 0 || steps == kMostSteps) return;
   if (steps == 0) memset(begins_ns, 0, sizeof begins_ns);  // So that no later step takes a fault.
   goes_straight = steps >= TOSS_FROM && toss(steps);
-  const int64_t ns = begins_ns[steps++] = now_ns();
-  if (PLANTED > 0) plant(ns);
+  begins_ns[steps++] = now_ns();
+  if (PLANTED > 0) plant(begins_ns[steps - 1]);
 }
 
 // It jumps on, so a tool sees the program as the caller.
