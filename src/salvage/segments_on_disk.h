@@ -32,8 +32,8 @@ bool has_any_rank(const segment::Segment& segment, std::span<const RankRange> ra
 using FindOnDisk = std::function<std::vector<FoundSegment>(std::span<const RankRange> ranks)>;
 
 // It gives each file once. It reads on a thread of its own, so a folder that hangs holds nobody up.
-// What it gives is a copy, in bounded memory, and a large file comes as several segments. Any of the
-// folders may be absent.
+// What it gives is a copy, in bounded memory, and a large file comes as several segments. Any of
+// the folders may be absent.
 FindOnDisk find_in_folders(std::vector<std::filesystem::path> folders);
 
 }  // namespace laggard::salvage
