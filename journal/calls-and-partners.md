@@ -31,3 +31,17 @@ A trace without counts of calls gets it only for a collective, from 20% of the r
 ## What gives way
 
 Dense polls go to MPI through a gate that serves all sites of one call. So once a gate has opened, every site of that call has only a lower bound.
+
+## What partners gained
+
+| Runs | Searched | Recorded |
+|---|---|---|
+| 64 ranks with 2.5 random neighbours each, whose stalls cost 5.28 s | "Up to 1.35 s", which is false | 5.28 s |
+| The same with 6 neighbours, and 7.68 s | "Up to 1.35 s" | 7.68 s |
+| 250 of the oracle's programs: ranges that hold | 284 of 304 | 285 of 304 |
+
+With the neighbours of other ranks stated, the first two got the answer of the search. The oracle's misses are hardly about partners: its six runs that are off twofold are as many with them.
+Most of those price the dealing out of periodic or moving work.
+
+At 32,768 ranks the share is [soon used up](../docs/performance.md#calls-and-partners). A change stores the rank's whole list, and the last table has the lists again.
+To store only what changed in a list was not tried.
