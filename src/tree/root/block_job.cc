@@ -294,7 +294,8 @@ BlockJob::Next BlockJob::attempt(const Rung& rung) {
 
 BlockJob::Next BlockJob::take_summary(Summary summary) {
   const BlockShape now = shape();
-  if (now.widened() && full_detail_) add_steps(now, *full_detail_, summary);
+  // The leaves have searched a wide block for stalls, whether or not it was tried at full detail.
+  if (now.widened() && !now.wide() && full_detail_) add_steps(now, *full_detail_, summary);
   wide_.reset();
   if (now.widened() && is_wide()) {
     wide_ = summary;
