@@ -33,6 +33,23 @@ uint64_t size_on(Disk& disk, const std::string& run, const std::string& name) tr
   return 0;
 }
 
+// A store that was killed may have named a segment, and not yet synced that name. A backup that was
+// just restored may have synced nothing.
+void sync_segments(Disk& disk, const std::map<std::string, std::set<std::string>>& segments) {
+  std::vector<std::string> paths;
+  for (const auto& [run, names] : segments) {
+    for (const std::string& name : names) paths.push_back(segment_path(run, name));
+  }
+  disk.for_all(paths, [&](const std::string& path) {
+    try {
+      disk.sync(path);
+    } catch (const Error& error) {
+      spdlog::warn("a segment may not outlast a power loss: {}", error.what());
+    }
+  });
+  if (!paths.empty()) disk.sync(kSegmentsFolder);
+}
+
 format::RecordHead head_at(const RunFiles& files, uint64_t offset, uint64_t end) {
   const std::string record = files.read_records(offset, end, 1);
   std::string_view rest = record;
@@ -85,7 +102,6 @@ std::map<std::string, std::set<std::string>> list_segments(Disk& disk) {
   return segments;
 }
 
-// A store that was killed may have named a segment, and not yet synced that name.
 SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const Replicas& replicas)
     : context_(context),
       membership_(membership),
@@ -93,7 +109,7 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const
       room_(std::make_shared<SegmentRoom>(context.disk)),
       held_(list_segments(context.disk)),
       own_age_(context.io) {
-  if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
+  sync_segments(context_.disk, held_);
   for (const auto& [run, names] : std::map(held_)) {
     for (const std::string& name : names) note_size(run, name, size_on(context_.disk, run, name));
     if (run.starts_with(kDraftMark)) drop_all(run);

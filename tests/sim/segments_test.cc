@@ -47,6 +47,26 @@ TEST(Segment, OutlastsAPowerCutAndGoesOnceItsRowsAreSaved) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+// `cp -a` syncs nothing, and the store counts as a holder of all that it finds.
+TEST(Segment, ThatWasRestoredFromABackupIsSyncedBeforeItsStoreServes) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  run.world.run_until(run.world.now() + 5s);
+  Machine& store = *run.deployment.stores[0];
+  MemoryDisk& disk = *store.disk;
+  const std::string path =
+      store::segment_path("tide", *store::list_segments(disk).at("tide").begin());
+  const std::string bytes(disk.durable(path));
+  ASSERT_FALSE(bytes.empty());
+  store.crash(1s);
+  disk.remove(path);
+  disk.write(path, 0, bytes);
+  ASSERT_TRUE(run.world.run_until(
+      run.world.now() + 10s, [&] { return store.node() && run.deployment.store(0)->serving(); }));
+  EXPECT_TRUE(disk.durable(path) == bytes);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
 TEST(Segment, OutlastsTheLossOfEachStoresDiskInTurn) {
   NamedRun run(0, host_far_ahead());
   ASSERT_TRUE(run.run_until_gone(1));
