@@ -118,9 +118,13 @@ class TimedLifeCheck final : public LifeCheck {
     const bool keeps_steps = std::ranges::any_of(
         processes_, [](const Process& each) { return each.part.windows == Windows::kSteps; });
     // Beside a rank that hangs no step is whole, so a lost host's last rows are the standby's.
-    const bool needs_standby =
-        std::ranges::count(processes_, State::kHung, &Process::state) > 0 &&
-        std::ranges::any_of(evidence_.application.hosts(), &Host::is_proven_gone);
+    bool needs_standby = false;
+    for (const Host& host : evidence_.application.hosts()) {
+      for (const Process& process : processes_) {
+        needs_standby |= host.is_proven_gone() && process.state == State::kHung &&
+                         process.clock.time_at(process.last_call_ns) <= evidence_.end_of_loss(host);
+      }
+    }
     require(!has_ticks_ || !has_steps || !has_equal_steps() || evidence_.faults.moved_clocks ||
                 needs_standby,
             "equal steps were cut by the clock");
