@@ -65,3 +65,4 @@ Now an echo that took 0.5 s grows no further, and an aggregator that finds its l
 But the kernel gives up on a connection sooner than that, and it slows the election when a root has really died.
 
 Unit tests of the gauge cover this, beside the script. One case is left: in the simulation, if all links are too slow and also lose 3% of their packets, an aggregator can still be taken for failed.
+[A patch](../experiments/full-links-that-lose) has that test.

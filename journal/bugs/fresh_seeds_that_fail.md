@@ -30,6 +30,16 @@ A seed's run changes with the code, so these may not repeat.
 | `--counts` 562400635, `--segments` 71001964 | A step is not that of rank 0 | The checker: that rank had finished in the ticks before. Corrected |
 | 650000257, of three kinds | The same, of rank 2 | The checker: that rank was ahead, and had died before a gap. Corrected |
 
+20,000 seeds of ten kinds with `--long-blocks`, from 82200000, had these too. None was traced. The first four also failed with blocks of 64 steps. They pass on today's code, but nothing was mended for them, so their causes may remain.
+
+| Seeds, with `--long-blocks` | It said |
+|---|---|
+| `--rough` 82200696 | A run's saved length is wrong by 1.3 s |
+| `--rough` 82200769 | The only aggregator never becomes the root, after two stores were replaced |
+| `--slow-links` 82201061 | A death has the wrong time |
+| `--rebooted` 82200331 | A gap comes long after a host was proven gone |
+| `--segments` 82201315 and 82201528, `--rebooted` 82200558 | They stopped failing when the option's scenario was corrected, and so became other runs |
+
 **Fix** None for the others. After the first corrections, 3,000 fresh seeds each of the usual kind, `--rough`, `--counts` and `--segments` had only 650000257.
 
 **Test** `simulation.segments_seed_55008187` and `simulation.rough_seed_562204149`. `Outage.AcrossAJumpOfTheClockStatesItAndDoesNotLengthenTheRun` has one host told the clock before a jump, and another after it.

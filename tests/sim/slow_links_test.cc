@@ -124,6 +124,21 @@ TEST_P(SlowLeaf, StaysIfAllAreAsSlow) {
   EXPECT_EQ(run.watch.failovers, 0);
 }
 
+// On a full link, TCP may leave a connection silent for seconds.
+TEST_P(SlowLeaf, StaysOnAFullLinkThoughTheStoresAnswerLate) {
+  BusyRun run(GetParam(), 70s);
+  for (Machine* aggregator : run.deployment.aggregators)
+    aggregator->narrow_link.bytes_a_second = run.usual_rate * 2 / 3;
+  ASSERT_TRUE(run.world.run_until(50s, [&] { return !run.watch.questions.empty(); }));
+  run.world.run_until(run.world.now() + 2s);
+  while (run.world.now() < 65s) {
+    for (const Machine* store : run.deployment.stores)
+      run.world.cut(*store, *run.deployment.root(), 4s, /*holds=*/true);
+    run.world.run_until(run.world.now() + 7s);
+    ASSERT_EQ(run.watch.failovers, 0);
+  }
+}
+
 TEST_P(SlowLeaf, IsNotTakenForOneIfAnAgentIsSlow) {
   BusyRun run(GetParam(), 1min);
   run.deployment.agents[0]->narrow_link.bytes_a_second = run.usual_rate / 3;
