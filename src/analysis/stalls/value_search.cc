@@ -258,6 +258,10 @@ class GroupSearch {
     const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
     const double share_run = 1.0 * filtered(indexes(own.first, own.end()), ran).size() / own.count;
     return std::ranges::all_of(std::array{-1, 1}, [&](int direction) {
+      // Beyond a gap lies the rest of the same stall, or nobody knows what.
+      const size_t next = direction < 0 ? own.first - 1 : own.end();
+      if (next < planes_.size() && !widened_by(spell.steps, 1).contains(planes_[next].step))
+        return true;
       std::vector<double> near_ns;
       for (size_t plane = (direction < 0 ? own.first : own.end() - 1) + direction;
            plane < planes_.size() && near_ns.size() < kSoonSteps; plane += direction) {
