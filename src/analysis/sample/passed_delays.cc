@@ -144,6 +144,12 @@ std::vector<PassedDelays> find_passed_stalls(const Replay& replay) {
       kNearlyAlways * then_ns < sum_of(found, &PassedDelays::lead_ns) ||
       !lie_among_even_steps(replay, planes))
     return {};
+  // A busy machine adds a few stretches of other ranks to one rank's stalls.
+  const std::optional<PassedDelays> one = find_passed_delays(replay);
+  const auto own_ns = [&](const PassedDelays& of) {
+    return one && of.rank == one->rank ? of.lead_ns : 0;
+  };
+  if (2 * sum_of(found, own_ns) > sum_of(found, &PassedDelays::lead_ns)) return {};
   return found;
 }
 
