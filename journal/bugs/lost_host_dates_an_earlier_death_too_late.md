@@ -9,4 +9,4 @@ The rank then departed with the rest of its host, and took their last word for i
 
 **Open.** A last word should say whether its rank still ran, and one that did not should get the run's start as its earliest time.
 
-**Test** None yet but that seed, whose run changes with the simulation.
+**Test** That seed is an expected failure in `tests/sim/CMakeLists.txt`. Its run changes with the simulation.

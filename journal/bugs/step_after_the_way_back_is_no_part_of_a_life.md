@@ -6,4 +6,4 @@
 
 **Open.** It is not known whether the value or the checker is wrong.
 
-**Test** None yet but that seed, whose run changes with the simulation.
+**Test** That seed is an expected failure in `tests/sim/CMakeLists.txt`. Its run changes with the simulation.

@@ -66,3 +66,10 @@ add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 9
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()
+# Open bugs, in docs/known-issues.md. Each passes only while it fails in that way.
+if(NOT LAGGARD_SANITIZE)
+  add_test(NAME simulation.open_rebooted_seed_7001467 COMMAND simulation --rebooted --seed 7001467)
+  set_tests_properties(simulation.open_rebooted_seed_7001467 PROPERTIES PASS_REGULAR_EXPRESSION "ms, not between")
+  add_test(NAME simulation.open_rebooted_seed_8000122 COMMAND simulation --rebooted --seed 8000122)
+  set_tests_properties(simulation.open_rebooted_seed_8000122 PROPERTIES PASS_REGULAR_EXPRESSION "no part of the life")
+endif()
