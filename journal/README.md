@@ -122,6 +122,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
 - [the-coin](the-coin.md): The tracer's cost is measured against controls within one run.
 - [quiet-beats](quiet-beats.md): A steady process gets no look, and a full host rests.
+- [untimed-polls](untimed-polls.md): Dense polls beside work go straight to MPI, and samples book them.
+- [habits](habits.md): A usual MPI call takes a short way, whose lines are fetched at once.
 - [cold-calls](cold-calls.md): A cold call that publishes does not ask the kernel's clock.
 - [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.
 - [lives](lives.md): Each block says who lived in it, a death costs one step, and a crash draws on the reserve.

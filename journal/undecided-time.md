@@ -35,6 +35,13 @@ Gaps of under 50 µs stay work, which was about 1% of a spin there.
 Each pause was an entry in the history of names, which holds 4,096. Without the credit that would have lasted for 20 s of an outage, so a look's pauses now make one entry.
 The process's log of them also goes round while the agent is away. The lost part of a stretch is then undecided, if the rest was mostly such pauses. In a region of the program's own it stays work.
 
+### Interrupts, a second time
+
+On a busy machine that script then failed in one run of four, and came close in two more. A bare loop there lost 3.5 to 5.0% to about 1,000 interrupts a second, most of them of 20 to 70 µs. Those under 50 µs were always work, and the longer ones became work all together once they passed 5%.
+Both kinds are now undecided up to a tenth of the spin. The process books the short ones itself, in a meter of their own. With 5% for each, two runs of four still failed.
+
+The price is that small tasks amid a spin are undecided while they stay under that tenth, and that a program which spins has one more region. The gaps between calls on a window have no such rule, so there a lost core is still work.
+
 ## Deleted
 
 - The credit, with its five constants, and the two sums that a spin kept for it.

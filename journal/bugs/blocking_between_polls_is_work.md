@@ -9,7 +9,9 @@
 **Fix** A program that reads its input from a pipe, and polls between the pieces, makes the same calls and sleeps as much. So that time is [undecided](../undecided-time.md).
 The agent's peeks tell it from a plain sleep and from reading a file, which stay work. Time that no sample explains in such a stretch is undecided too.
 
-**Still open** On a busy machine, up to the first 0.16 s of a run stayed with `main` as unexplained work, which counts in its stated error. We suspect that those rows went before the first peek, and did not establish that.
+**A run's first rests** stayed with `main` for up to 0.16 s. A log of each look showed two causes. A look that followed another within a millisecond saw no new time, and so had no doubt, and let all rows go before any sample had come.
+Doubt now takes a quarter of a second to clear. And a spell that was sampled only in its last moment had its sleep cut down to what the scheduler had counted in that moment, which was nothing. Its sleep is now counted over all of it, and a rest is not cut down at all.
+The script now allows its first ten steps no more work than the later ones.
 The script first judged the whole run, and failed once for that and for the reads' own time on the processor, which is work.
 
 **Test** `tests/bugs/polls/blocking_between_polls_is_work.py`.

@@ -19,7 +19,7 @@ on a busy virtual machine with an AMD EPYC.
 | Those and 40 instructions | 97 to 100% |
 | Two readings of `CLOCK_MONOTONIC_COARSE` (one run) | 108% |
 
-**Still open** A poll that repeats the one before, at once and in vain, now takes a short way of about 48 instructions. It reads
+**A short way** A poll that repeats the one before, at once and in vain, now takes a short way of about 48 instructions. It reads
 the counter twice and notes how far it has got, and the books are made up when the spin ends, or after 200 µs. So it is as exact
 as the long way. The loop lost 10, 12, 13, 15 and 76% under Open MPI at a load of 80, where release 1.2 lost 24 to 27%. Versions
 of 85 and 56 instructions lost 60 to 105%, so another processor may fall off the cliff.
@@ -53,5 +53,7 @@ which books the batch as waiting if it took under a microsecond a poll, and othe
 
 So it misses the limit and brings the wrong booking back, and it was not kept. No rule can mend that booking. A last poll that copies a message for 7 ms, and a quick one that 7 ms of work follow,
 look the same to a wrapper that sees only where calls begin. The cheapest wrapper that sees a poll end costs 3.6%, and so that is the floor for a right answer.
+
+**Fix** Such polls now [go straight to MPI](../untimed-polls.md), and samples book their time.
 
 **Test** `tests/bugs/call_cost/polling_loses_over_1_percent.py`, which is expected to fail.

@@ -78,7 +78,9 @@ Ten later runs of that seed, two of them alone on four cores, had 6 to 13% in a 
 We took that for chance in few peeks, and were wrong: `advect` had too much on both ranks in every run. Peeks came closely only once a visit had lasted 50 ms, so they missed `read_in`, which comes first.
 A rank that sleeps in long visits is now peeked at all the time. Its visits also go by its own samples if their length differs from the host's. We did not measure those two apart. Seven runs then had 3.1 to 5.2% in a wrong function, where two had had 9.0 and 14.2%.
 The error of sleep now counts its peeks, and not the samples that it lacks. Each function was within its error in all seven.
-`tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs that seed. It allows 4%, which two of the seven exceeded, so it is still expected to fail sometimes.
+
+A log of each visit then showed that the last estimates were right to 1% of a visit, and that the first rows had left with early ones. A pool of long visits did not count its own error as doubt, so nothing held those rows back or sampled them closely. Now it does.
+What is left is mostly the first visit, whose first 0.1 to 0.2 s pass before the agent samples: 1.5% of this run. `tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs that seed, and allows 4%.
 
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
