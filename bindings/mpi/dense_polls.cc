@@ -16,6 +16,10 @@ constexpr int64_t kLeastWorkNs = 10;
 constexpr int64_t kTrialsOfLease = 4000;
 constexpr int64_t kShortestLeaseNs = 50'000'000;
 constexpr int64_t kLongestLeaseNs = 4'000'000'000;
+// All polls take the long way amid a trial. So one that began at a poll which the loop seldom makes
+// is given up, and that poll stays timed.
+constexpr int64_t kFirstPatience = 256;
+constexpr int64_t kPatienceOfRound = 8;
 
 // A mean, since a counter may move in steps of 10 ns.
 int64_t ticks_of_reading() {
@@ -39,7 +43,9 @@ DensePolls::DensePolls(TickRate rate, const OwnStack& stack)
   find_callers_of_gates();
 }
 
-void DensePolls::begin_trial(uint8_t call, uint64_t pc, int64_t now) {
+void DensePolls::begin_trial(uint16_t site, uint8_t call, uint64_t pc, int64_t now) {
+  tried_site_ = site;
+  patience_ = kFirstPatience;
   tried_pc_ = pc;
   tried_since_ = now;
   tried_calls_ = 0;
@@ -58,7 +64,12 @@ void DensePolls::end_trial() {
   if (credit_ < price() / 2) return end_trial();
   tried_calls_ |= PollCalls{1} << poll.number;
   if (site != paths::kNoSite) tried_sites_[site % kLeases] = site;
-  if (poll.caller.pc != tried_pc_) return;
+  if (poll.caller.pc != tried_pc_) {
+    if (--patience_ > 0) return;
+    lease_of(tried_site_) = {now + rate_.to_ticks(kLongestLeaseNs), 0, tried_site_};
+    return end_trial();
+  }
+  patience_ += kPatienceOfRound;
 
   LoopTrial::State state;
   uint64_t* word = std::ranges::copy(laggard_probed.words, state.data()).out;

@@ -54,7 +54,7 @@ class DensePolls {
     if (lease.site == site && now < lease.until_ticks)
       return lease.verdict != LoopTrial::Verdict::kWaits && !is_on_trial() ? &lease : nullptr;
     if (credit_ >= price() && !is_on_trial()) [[unlikely]]
-      begin_trial(call, pc, now);
+      begin_trial(site, call, pc, now);
     return nullptr;
   }
   // A nap has ended so long a stretch of untimed polls. A loop that naps in each round stays timed.
@@ -73,7 +73,7 @@ class DensePolls {
 
   int64_t price() const { return kPollsOfTrial * dense_period_; }
   Lease& lease_of(uint16_t site) { return leases_[site % kLeases]; }
-  void begin_trial(uint8_t call, uint64_t pc, int64_t now);
+  void begin_trial(uint16_t site, uint8_t call, uint64_t pc, int64_t now);
   void give_leases(LoopTrial::Verdict verdict, int64_t now);
 
   int64_t credit_ = 0;
@@ -85,6 +85,8 @@ class DensePolls {
   const OwnStack& stack_;
   const int64_t bare_gap_;  // Between two polls with nothing but the loop's own test.
   int64_t tried_since_ = 0;
+  uint16_t tried_site_ = paths::kNoSite;
+  int64_t patience_ = 0;  // For so many more polls at other instructions.
   int64_t returned_at_ = 0;
   int early_naps_ = 0;  // In a row.
   // Of all polls amid the trial.

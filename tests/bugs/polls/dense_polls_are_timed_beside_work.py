@@ -27,6 +27,9 @@ int main(int c, char** v) {
   if (WORKS) MPI_Barrier(MPI_COMM_SELF), await_untimed(counted);
   WAITS(bare), WAITS(bare_and_counted), WAITS(pauses), WAITS(clock_), WAITS(cycles), WAITS(yields), WAITS(tasks);
 
+  // The trial of a poll that does not come again must not keep the others timed.
+  if (WORKS) await_untimed(updates), MPI_Iprobe(0, 99, MPI_COMM_SELF, &done, MPI_STATUS_IGNORE), await_untimed(updates);
+
   MPI_File file; MPI_Request write; pthread_t thread;
   MPI_File_open(MPI_COMM_SELF, "file", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
   if (WORKS) await_untimed(updates);
