@@ -12,9 +12,11 @@ constexpr int64_t kDensePeriodNs = 16'000;
 constexpr int64_t kDelayNs = 4'000;
 // A loop's own call and test take less than this.
 constexpr int64_t kLeastWorkNs = 10;
-// A lease lasts so many times as long as its trial did, within these limits.
+// A lease lasts so many times as long as its trial did, within these limits. A loop that waits
+// loses nothing to a trial, and may soon have work again.
 constexpr int64_t kTrialsOfLease = 4000;
-constexpr int64_t kShortestLeaseNs = 50'000'000;
+constexpr int64_t kTrialsOfTimedLease = 400;
+constexpr int64_t kShortestLeaseNs = 10'000'000;
 constexpr int64_t kLongestLeaseNs = 4'000'000'000;
 // All polls take the long way amid a trial. So one that began at a poll which the loop seldom makes
 // is given up, and that poll stays timed.
@@ -85,8 +87,10 @@ void DensePolls::end_trial() {
 }
 
 void DensePolls::give_leases(LoopTrial::Verdict verdict, int64_t now) {
+  const int64_t trials =
+      verdict == LoopTrial::Verdict::kWaits ? kTrialsOfTimedLease : kTrialsOfLease;
   const int64_t until =
-      now + std::clamp(kTrialsOfLease * (now - tried_since_), rate_.to_ticks(kShortestLeaseNs),
+      now + std::clamp(trials * (now - tried_since_), rate_.to_ticks(kShortestLeaseNs),
                        rate_.to_ticks(kLongestLeaseNs));
   for (const uint16_t site : tried_sites_) {
     if (site != paths::kNoSite) lease_of(site) = {until, tried_calls_, site, verdict};

@@ -58,7 +58,8 @@ class LoopTrial {
     uint64_t marks[kMarks];
     uint16_t stays;
     uint16_t new_steps;  // The rounds in which it moved by another amount than before.
-    uint16_t leaps;      // The delays after which it moved by clearly more.
+    uint16_t leaps;      // The delays in which it moved by clearly more than before and after.
+    bool has_leapt;
   };
 
   void start(const State& state) {
@@ -66,11 +67,14 @@ class LoopTrial {
     gaps_ = 0;
     for (size_t place = 0; place < state.size(); ++place) {
       const uint64_t value = state[place];
-      words_[place] = {value, 0, {value, value, value, value}, 0, 0, 0};
+      words_[place] = {value, 0, {value, value, value, value}, 0, 0, 0, false};
     }
   }
 
-  static uint64_t size_of(uint64_t step) { return std::min(step, -step); }
+  static bool is_clearly_more(uint64_t step, uint64_t other) {
+    const uint64_t others_size = std::min(other, -other);
+    return std::min(step, -step) > others_size + others_size / 8;
+  }
 
   bool moves_on(Word& word, uint64_t value) const {
     const uint64_t step = value - word.value;
@@ -81,13 +85,14 @@ class LoopTrial {
     if (rounds_ % kRoundsOfMark == 0 && rounds_ / kRoundsOfMark < kMarks)
       word.marks[rounds_ / kRoundsOfMark] = value;
     word.new_steps += step != word.step ? 1 : 0;
-    word.leaps += wants_delay() && size_of(step) > size_of(word.step) + size_of(word.step) / 8;
+    word.leaps += word.has_leapt && is_clearly_more(word.step, step) ? 1 : 0;
+    word.has_leapt = wants_delay() && is_clearly_more(step, word.step);
     word.value = value;
     word.step = step;
     return true;
   }
 
-  // A random value leaps after fewer than half of the delays.
+  // A random value leaps in a third of the delays at most.
   Verdict verdict() const {
     bool has_new_values = false;
     for (uint64_t left = moving_; left != 0; left &= left - 1) {

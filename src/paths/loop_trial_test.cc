@@ -41,6 +41,13 @@ TEST_F(LoopTrialTest, NewValuesAreWorkEvenIfSomeRoundsHaveNone) {
       Verdict::kWorks);
 }
 
+// RandomAccess draws its numbers so. While they have few bits, nearly each step is twice the last.
+TEST_F(LoopTrialTest, AShiftRegisterIsNoClock) {
+  uint64_t& drawn = state_[2] = 1;
+  EXPECT_EQ(verdict_on([&](uint64_t) { drawn = drawn << 1 ^ (drawn >> 63 != 0 ? 7 : 0); }),
+            Verdict::kWorks);
+}
+
 TEST_F(LoopTrialTest, ALoopOverManyRequestsWaitsThoughSomeComplete) {
   std::vector<uint64_t> requests(400);
   for (uint64_t& request : requests) request = random_();
