@@ -32,4 +32,22 @@ A site that is called only once, after long work, has only the callers in those 
 At first every new site did so. But two paths that take turns, with one instruction and depth, were then never told apart: each new site got its whole copy from the other path's call. A site with such a twin now copies all at once.
 `deep_stack_after_long_work_loses_its_callers.py` found that.
 
-FIGURES
+## Figures
+
+The old and the new code took turns three times on a virtual machine with 32 AMD EPYC cores. Its host was busy in two of the new code's runs, and in one of the old. The new code also counts calls, bytes and partners, and has the recorder's [own gain](cold-calls.md).
+
+| | Before | After |
+|---|---|---|
+| The wrappers' share of LAMMPS on 32 cores | 0.257, 0.243, 0.259% | 0.211, 0.187, 0.219% |
+| A warm call on one path | 127, 104, 162 ns | 70, 70, 115 ns |
+| On 8 paths at random, which is more than a site has habits | 161, 149, 214 ns | 178, 157, 215 ns |
+| A cold call at a known site, median, without MPI's own time | 6.7, 7.4, 7.7 µs | 4.1, 6.7, 7.7 µs |
+| Its 99th percentile | 12 to 14 µs | 12 to 14 µs |
+| A cold call at a new site, median | 10.7, 12.8, 11.7 µs | 11.3, 14.4, 15.8 µs |
+| Its 99th percentile | 19 to 24 µs | 24 to 25 µs |
+
+In the two busy runs LAMMPS itself took a quarter to a half longer, which flatters the share. So the quiet run's 0.21% is the fair figure.
+
+**Both targets are missed.** The share is far from 0.08%, and the first call at a site got slower: the counts and the larger long way cost more than the instalment saves. We did not time the instalment by itself.
+A cold call also ends a tick, which alone took 4.6 to 7.2 µs in the median, so 6 µs at the 99th percentile needs a cheaper tick first. For the share, the habit's own lines, the forecast and the recorder's two bookings took half of the samples.
+The design that is left is to append raw readings to one log, and leave all books to the agent. A bare prototype of that cost 0.03%.

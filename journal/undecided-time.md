@@ -39,6 +39,7 @@ The process's log of them also goes round while the agent is away. The lost part
 
 On a busy machine that script then failed in one run of four, and came close in two more. A bare loop there lost 3.5 to 5.0% to about 1,000 interrupts a second, most of them of 20 to 70 µs. Those under 50 µs were always work, and the longer ones became work all together once they passed 5%.
 Both kinds are now undecided up to a tenth of the spin. The process books the short ones itself, in a meter of their own. With 5% for each, two runs of four still failed.
+With a tenth, nine runs on another machine had up to 0.01 s of late work, against 0.01 to 0.10 s before.
 
 The price is that small tasks amid a spin are undecided while they stay under that tenth, and that a program which spins has one more region. The gaps between calls on a window have no such rule, so there a lost core is still work.
 

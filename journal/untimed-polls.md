@@ -39,5 +39,30 @@ Those lose as much as before, and their gaps of under a microsecond count as wai
 
 - We named a sample by MPI's symbols, but the agent reads none of a run-time library. So the process lists where each poll enters MPI. MPICH's `MPI_Testany` is one jump to a nameless function, which the list follows. Other time in MPI's library is undecided.
 - We took a nap that ends an untimed stretch at once for the sign of a loop that naps. But Open MPI calls `poll` inside its own polls, sometimes twice in a row, and the loop then stayed timed. It now takes 64 such naps in a row.
+- Our own loops had one poll each. HPCC's RandomAccess has a second that it seldom makes, and a trial that began there never ended, so all polls took the long way and it ran three times as long. Such a trial is now given up.
+- We took a word that leaps at each delay for a clock. But RandomAccess's shift register mostly doubles its step, and one rank stayed timed. A clock must now also fall back after the delay.
 
-FIGURES
+## Figures
+
+The old and the new code took turns three times on a virtual machine with 32 AMD EPYC cores, whose host was busy in half of the runs. Each figure is the loss in the median round, against rounds of the same process that go past Laggard.
+So none includes the samples, which we put at 0.05%. The last two fixes above came later.
+
+| `bench/mpi/polling.c` | Before | After |
+|---|---|---|
+| Random updates, by name | 102 to 118% | -0.2 to 0.0% |
+| The same through a pointer | 111 to 138% | 0.1 to 0.6% |
+| By name, linked with `-z now` | 107 to 129% | 0.1 to 0.7% |
+| 200 ns of arithmetic between polls | 6.5 to 14% | -0.1 to 0.2% |
+| The control | -0.8 to 0.7% | -0.3 to 0.2% |
+
+**Still open.** In those same runs `polling_loses_over_1_percent.py`, whose loop is nearly the same, lost 12 to 21% in all nine tries, where it had lost 19 to 126%. On another such machine it lost 0.3 to 0.8% in five.
+We did not find the cause. It may have stayed timed there, or the one jump may cost so much.
+
+HPCC 1.5's two RandomAccess tests took these seconds with four ranks, in three turns on a loaded machine. They send a message every 30 µs or so, and each closes the gates and opens them again.
+
+| | Untraced | Before | After |
+|---|---|---|---|
+| With a linear congruential generator | 0.38, 0.39, 0.49 | 0.48, 0.47, 0.57 | 0.50, 0.49, 0.50 |
+| With the shift register | 0.41, 0.45, 0.57 | 0.61, 0.55, 0.65 | 0.55, 0.49, 0.67 |
+
+So that program is not within 1%, and these runs show no clear gain. The next thing to try is to leave the gates open across calls that only start communication.

@@ -92,6 +92,8 @@ Three runs each took turns on the EPYC:
 | An MPI call | 6.1 to 6.8 | 5.3 to 6.1 |
 | The first at a site, with 16 KB of stack | 12.3 to 15.1 | 9.6 to 11.1 |
 
+**Later** A known site's call now takes [a short way](../habits.md), and a new site copies its stack in two instalments. The first call at a site is no faster for that.
+
 **Cost** Each timed MPI call reads the cycle counter once more, and asks for a few more lines. An independent test, by a model, measured a warm call at 118 ns against 100 before. The LAMMPS figures of 0.92 to 1.02% include that.
 
 **Test** `tests/bugs/call_cost/cold_calls_over_10_us.py`, which is expected to fail. `test_a_call_after_long_work_touches_little` bounds each call's pages, lines and instructions.

@@ -56,4 +56,4 @@ look the same to a wrapper that sees only where calls begin. The cheapest wrappe
 
 **Fix** Such polls now [go straight to MPI](../untimed-polls.md), and samples book their time.
 
-**Test** `tests/bugs/call_cost/polling_loses_over_1_percent.py`, which is expected to fail.
+**Test** `tests/bugs/call_cost/polling_loses_over_1_percent.py`, which still fails on one of our machines.

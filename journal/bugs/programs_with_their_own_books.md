@@ -81,6 +81,7 @@ The error of sleep now counts its peeks, and not the samples that it lacks. Each
 
 A log of each visit then showed that the last estimates were right to 1% of a visit, and that the first rows had left with early ones. A pool of long visits did not count its own error as doubt, so nothing held those rows back or sampled them closely. Now it does.
 What is left is mostly the first visit, whose first 0.1 to 0.2 s pass before the agent samples: 1.5% of this run. `tests/bugs/function_names/rare_long_visits_lose_their_sleep.py` runs that seed, and allows 4%.
+On another machine, 18 runs each had 1.2 to 5.0% before that change and 0.8 to 4.6% after it, and three of each passed 4%. So it gained nothing that we can show, and the script still fails sometimes.
 
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
