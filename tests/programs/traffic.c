@@ -23,7 +23,7 @@ static void note(const char* call, const char* function, long bytes, int partner
   snprintf(name, sizeof name, "%s %s", call, function);
   int site = 0;
   while (sites[site].calls > 0 && strcmp(sites[site].name, name) != 0) ++site;
-  strcpy(sites[site].name, name);
+  snprintf(sites[site].name, sizeof sites[site].name, "%s", name);
   ++sites[site].calls;
   sites[site].bytes += bytes;
   sites[site].partners |= partners;
@@ -124,6 +124,7 @@ SITE from_anyone_unseen(void) {
 
 SITE persistent(MPI_Request requests[2]) {
   CALL(MPI_Startall, 48, BIT(right), 2, requests);
+  /* NOLINTNEXTLINE(clang-analyzer-optin.mpi.MPI-Checker): it knows no persistent requests. */
   CALL(MPI_Waitall, 0, BIT(right), 2, requests, MPI_STATUSES_IGNORE);
 }
 

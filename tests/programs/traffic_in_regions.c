@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
     MPI_Irecv(in, 50, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD, &request);
     MPI_Send(out, 50, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD);
     for (int is_done = 0; !is_done; ++polls) MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
-    laggard_end(halo);
+    laggard_end(halo); /* NOLINT(clang-analyzer-optin.mpi.MPI-Checker): it knows no tests. */
     MPI_Barrier(MPI_COMM_WORLD);
     laggard_step();
   }
