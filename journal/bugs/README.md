@@ -983,7 +983,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stalls_among_neighbours_in_ticks_are_moving_load](stalls_among_neighbours_in_ticks_are_moving_load.md): In ticks, stalls of several ranks in turn are called moving load.
 - [stalls_of_a_busy_rank_are_not_plain](stalls_of_a_busy_rank_are_not_plain.md): In ticks, long stalls of a rank that hardly ever waits were uneven steps of all.
 - [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were often nobody's, or everybody's.
-- [In ticks, a busy machine added other ranks to one rank's stalls](busy_machine_adds_ranks_to_ones_stalls.md)
+- [busy_machine_adds_ranks_to_ones_stalls](busy_machine_adds_ranks_to_ones_stalls.md): In ticks, a busy machine added other ranks to one rank's stalls.
 - [stop_between_regions_is_priced_too_low](stop_between_regions_is_priced_too_low.md): A stop between two regions is priced too low.
 - [stop_between_regions_saves_nothing](stop_between_regions_saves_nothing.md): A stop between two regions was priced at nothing.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
