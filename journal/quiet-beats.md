@@ -13,6 +13,24 @@ Its profile is flat: everything is cold on each beat, and no function has over 2
 `bench/books/audit.py --steady` has programs that seldom change: late in the run, one rank stalls, one gains a function, and one swaps two that are equally long. With 16 ranks all four seeds were right either way.
 With steadiness 2.0, 1.3, 3.8 and 2.2% of the worst rank's time were misplaced, and without it 1.7, 1.4, 4.3 and 2.7%.
 
+## What it gained
+
+LAMMPS ran three times with and without both, in turn, on an idle machine of 32 cores. Each of the losses is within ±0.2.
+
+| | Without | With |
+|---|---|---|
+| The tracer's threads, ms/s | 19.1, 16.4, 17.4 | 14.9, 16.8, 14.5 |
+| Of that, naming | 11.2, 9.5, 9.7 | 7.7, 8.8, 7.2 |
+| Wake-ups a second | 67, 62, 61 | 55, 60, 54 |
+| Looks a second | 25 | 16 to 17 |
+| Loss to the threads | 0.44, 0.39, 0.41% | 0.31, 0.39, 0.30% |
+
+**That is far from a third, and 30 wake-ups.** The aggregators woke as often in both, so the run probably never rested: we had seen one aggregator on four cores, and 32 seem to get two.
+One run in which every run of 16 ranks could rest had 10.6 ms/s, 42 wake-ups and 12 looks. The condition should be that all aggregators share one host.
+
+Two more causes are suspected, and not proven. LAMMPS may fill the log of visits within three beats, which forces a look. And blocks were saved a second after their beat,
+perhaps since only some ranks' rows had their names in time, which costs a further look and exchange.
+
 ## Options that lost
 
 | Option | Why not |

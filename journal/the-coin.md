@@ -15,6 +15,11 @@ so hardly any quiet time remained to give the pace. Whole runs cannot be compare
 Only the beats need the product's help, which is ten lines in `model/beat.h`. Peeks and samples fall at scattered moments anyway, so they need no coin.
 The wrappers' coin runs in the last third of the steps alone, since a tracer that misses half of the calls does other work.
 
+An untraced LAMMPS with a planted cost of 0.3% in each gave 0.35% ±0.05 for the beats and 0.27% ±0.13 for the wrappers, in 83 s on 32 cores. That was before the windows were narrowed
+and the wrappers' estimate took in every step. With windows of one step the beats gave 0.33% ±0.03.
+
+mpiP's wrappers took 2.0% ±0.3 of LAMMPS, 1.4% ±0.2 of GROMACS and 12.4% ±0.5 of Meep. That was on four cores of a busy machine, so it does not compare closely with Laggard's figures.
+
 ## Options that lost
 
 | Option | Why not |

@@ -46,4 +46,4 @@ In the run with 1.20% the host held the cores back three times as much as in the
 Three more pairs on such a machine gave 1.02, 0.92 and 0.96%, and 1.31, 1.49 and 1.48% for release 1.4.0. The tracer's processes took 0.51 to 0.61% of that, the samples 0.17% and the wrappers 0.20 to 0.23%.
 So there is no slack on a quiet host either. The rarer ticks and looks have not been tried together with the moves.
 
-**Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails if any round passes 1%.
+**Test.** [The coin](../the-coin.md) has replaced that benchmark, which overstated the loss. It gives 0.36% ±0.12 on an idle machine. It needs all cores, so the suite does not run it.
