@@ -121,7 +121,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [rows-on-each-beat](rows-on-each-beat.md): Rows leave their host on every beat, with no answer.
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
 - [the-coin](the-coin.md): The tracer's cost is measured against controls within one run.
-- [quiet-beats](quiet-beats.md): A steady process gets no look, and a full host rests.
+- [quiet-beats](quiet-beats.md): A steady process gets no look.
 - [untimed-polls](untimed-polls.md): Dense polls beside work go straight to MPI, and samples book them.
 - [habits](habits.md): A usual MPI call takes a short way, whose lines are fetched at once.
 - [cold-calls](cold-calls.md): A cold call that publishes does not ask the kernel's clock.

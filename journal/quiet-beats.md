@@ -1,4 +1,4 @@
-# A steady process gets no look, and a full host rests
+# A steady process gets no look
 
 **Problem.** Beside 32 ranks of LAMMPS the tracer's threads took 16.7 ms/s in 63 wake-ups a second, and [the coin](the-coin.md) gave 0.23% ±0.09 for the beats alone. The naming thread had 9.3 ms/s of that.
 Its profile is flat: everything is cold on each beat, and no function has over 2%. So work must be left out, and not tuned.
@@ -7,7 +7,7 @@ Its profile is flat: everything is cold on each beat, and no function has over 2
 
 - **Steadiness.** On a beat the naming thread takes a process's samples and reads its meters. It looks only if a stretch has taken 40 ms more or less than expected, a sample has a strange name,
   12 samples have come, the log of visits is nearly full, or 10 s have passed. A process that polls, sleeps, has working threads or runs Python always gets its look.
-- **Rests from 16 ranks on,** if the run has one aggregator.
+- **Rests from 16 ranks on,** if the run has one aggregator. Only runs that are started by hand do.
 - **Fewer readings of clocks** in peeks and between moves.
 
 `bench/books/audit.py --steady` has programs that seldom change: late in the run, one rank stalls, one gains a function, and one swaps two that are equally long. With 16 ranks all four seeds were right either way.
@@ -25,7 +25,7 @@ LAMMPS ran three times with and without both, in turn, on an idle machine of 32 
 | Looks a second | 25 | 16 to 17 |
 | Loss to the threads | 0.44, 0.39, 0.41% | 0.31, 0.39, 0.30% |
 
-**That is far from a third, and 30 wake-ups.** The aggregators woke as often in both, so the run probably never rested: we had seen one aggregator on four cores, and 32 seem to get two.
+**That is far from a third, and 30 wake-ups.** The aggregators woke as often in both, since the run never rested. That was a wrong guess: we saw one aggregator's log, but `laggard run` always starts two. So the gain above is that of steadiness alone.
 One run in which every run of 16 ranks could rest had 10.6 ms/s, 42 wake-ups and 12 looks. The condition should be that all aggregators share one host.
 
 Two more causes are suspected, and not proven. LAMMPS may fill the log of visits within three beats, which forces a look. And blocks were saved a second after their beat,
