@@ -9,3 +9,5 @@
 **Fix** Four calls on the window in a row, with no write, begin one too.
 
 **Test** `tests/bugs/polls/polls_of_own_window_are_work.py`, and `src/paths/polling_loop_test.cc`.
+
+**Still open** If another process takes the rank's core between two such calls, that time is saved as work. The script shows it on a shared core.
