@@ -16,7 +16,7 @@ The last pass had been added since those figures, and had never been timed. In a
 | The last pass takes a path's stops from the sample, and a load's totals from levels and exact lists | That was the second decoding of everything |
 | A comparison is measured in 1.4 billion values and 256 steps at least, where it was 2.7 billion and 512 | More findings now say in how many steps they were measured. That is the price |
 
-On 220 runs of the oracle, half of them as large runs, the scores were the same before and after, to the last finding. The changes were not timed one by one on an idle machine.
+On 220 runs of the oracle, half of them as large runs, the scores were the same before and after, to the last finding. On 8 idle cores, three times each in turn, 32,768 ranks went from 4.8 to 5.0 s to 1.8 to 2.2 s, and 98,304 from 20.5 to 22.5 s to 8.0 to 8.9 s. Each build read its own trace, and the new ones have longer blocks. The changes were not timed one by one.
 Skipping the search where the waits' columns lie side by side was not taken, since it serves one layout.
 The counts still decode their guiding regions a second time, and a comparison the blocks that the sample had.
 
